@@ -1,7 +1,7 @@
 """Compares tonic over tframe with tonic over HTTP/2, in alternated wall-clock runs.
 
 The client and the server have one core and one network namespace each, joined by veth. Proxies share a
-third core. It needs root. docs/grpc.md has the results.
+third core, or else the client's. It needs root. docs/grpc.md has the results.
 """
 
 import argparse
@@ -86,7 +86,7 @@ def read_cpu_seconds(processes: list[subprocess.Popen[str]]) -> float:
 
 
 def measure_run(case: Case, variant: str, options: argparse.Namespace) -> dict[str, float]:
-    client_core, server_core, proxy_core = sorted(os.sched_getaffinity(0))[:3]
+    client_core, server_core, proxy_core = (sorted(os.sched_getaffinity(0)) * 3)[:3]
     program, proxy = options.program, f"{options.tframe} proxy --bind"
     address = "127.0.0.1:7001" if variant == "proxies" else SERVER_ADDRESS
     commands = [

@@ -25,6 +25,8 @@ SUPERSEDED_EXIT_STATUS = 77
         ("--listen 0.0.0.0:0 --to 127.0.0.1:1", "--allow-remote-clients"),
         ("--listen [::]:0 --to 127.0.0.1:1", "--allow-remote-clients"),
         ("--listen 127.0.0.1:0 --to 127.0.0.1", "cannot resolve"),
+        ("--listen 127.0.0.1:0 --to 127.0.0.1:1 --idempotent kv.Store/*", "package.Service/Method"),
+        ("--listen 127.0.0.1:0 --to 127.0.0.1:1 --resolve-interval-ms 0", "--resolve-interval-ms"),
     ],
 )
 def test_invalid_options_are_refused(options: str, expected_text: str) -> None:

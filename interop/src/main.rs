@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use tframe::Config;
+use tframe::{Config, Endpoint, ReplicaSet};
 use tframe_interop::load::Load;
 use tframe_interop::{AnyChannel, cases, create_routes, flight};
 use tframe_tonic::Transport;
@@ -19,6 +19,9 @@ const WARM_UP_DURATION: Duration = Duration::from_secs(1);
 struct Arguments {
     /// The server's address
     address: SocketAddr,
+    /// A further replica of the server; the client then balances over all, and declares its RPCs idempotent
+    #[arg(long = "replica", value_name = "ADDRESS", conflicts_with = "http2")]
+    replicas: Vec<SocketAddr>,
     /// Use HTTP/2 instead of tframe, as a client with this many connections
     #[arg(long, value_name = "CONNECTIONS")]
     http2: Option<usize>,
@@ -62,7 +65,20 @@ fn read_cpu_time() -> Duration {
     time.try_into().expect("CPU time is not negative")
 }
 
-async fn run_client(channels: &[impl AnyChannel], command: Command) -> Result<()> {
+fn count_sent_messages(endpoint: &Endpoint) -> u64 {
+    let engines = endpoint.get_status().engines;
+    engines
+        .iter()
+        .map(|engine| engine.counters["messages_accepted"])
+        .sum()
+}
+
+/// The result of a load has the number of messages that `counted_endpoint` has sent.
+async fn run_client(
+    channels: &[impl AnyChannel],
+    counted_endpoint: Option<&Endpoint>,
+    command: Command,
+) -> Result<()> {
     match command {
         Command::Serve { .. } => unreachable!("main runs the server"),
         Command::Check { except } => {
@@ -82,6 +98,7 @@ async fn run_client(channels: &[impl AnyChannel], command: Command) -> Result<()
         } => {
             let _streams = flight::open_idle_streams(channels[0].clone(), idle_streams).await?;
             load.run_load(channels, WARM_UP_DURATION).await?;
+            let start_count = counted_endpoint.map_or(0, count_sent_messages);
             println!("ready");
             let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time());
             let mut samples = load
@@ -98,10 +115,12 @@ async fn run_client(channels: &[impl AnyChannel], command: Command) -> Result<()
                     .map_or(0, Duration::as_micros)
             };
             println!(
-                r#"{{"seconds": {seconds}, "cpu_seconds": {cpu_seconds}, "calls": {call_count}, "bytes": {}, "p50_us": {}, "p99_us": {}}}"#,
+                r#"{{"seconds": {seconds}, "cpu_seconds": {cpu_seconds}, "calls": {call_count}, "bytes": {}, "p50_us": {}, "p99_us": {}, "max_us": {}, "sent_messages": {}}}"#,
                 samples.byte_count,
                 get_percentile_us(50),
                 get_percentile_us(99),
+                samples.latencies.last().map_or(0, Duration::as_micros),
+                counted_endpoint.map_or(0, count_sent_messages) - start_count,
             );
         }
         Command::Hold { stream_count } => {
@@ -120,6 +139,7 @@ async fn run_client(channels: &[impl AnyChannel], command: Command) -> Result<()
 async fn main() -> Result<()> {
     let Arguments {
         address,
+        replicas,
         http2,
         window_bytes,
         command,
@@ -150,9 +170,23 @@ async fn main() -> Result<()> {
                 .serve_with_incoming(incoming)
                 .await?)
         }
+        (command, None) if !replicas.is_empty() => {
+            let transport = Transport::new(Endpoint::bind_client(address, &Config::default())?);
+            let replicas = ReplicaSet::new(
+                transport.get_endpoint(),
+                [address].into_iter().chain(replicas),
+            );
+            run_client(
+                &[transport.create_balanced_channel(replicas.with_idempotent_calls())],
+                Some(transport.get_endpoint()),
+                command,
+            )
+            .await
+        }
         (command, None) => {
             run_client(
                 &[tframe_tonic::Channel::connect(address, &Config::default())?],
+                None,
                 command,
             )
             .await
@@ -164,7 +198,7 @@ async fn main() -> Result<()> {
             let channels: Vec<_> = (0..connection_count)
                 .map(|_| endpoint.connect_lazy())
                 .collect();
-            run_client(&channels, command).await
+            run_client(&channels, None, command).await
         }
     }
 }

@@ -18,6 +18,10 @@ pub enum StreamError {
     /// The peer has no service for this kind of request.
     #[error("the peer is not serving")]
     NotServing,
+    /// The peer passes its RPCs to a backend, which it cannot reach. A service refuses an RPC by returning this
+    /// from `poll_ready`.
+    #[error("the peer cannot connect to its backend")]
+    BackendUnreachable,
     /// The peer is shutting down.
     #[error("the peer is draining")]
     Draining,
@@ -56,7 +60,11 @@ impl StreamError {
     /// Returns whether the peer's handler has certainly not run, so that a retry is safe.
     pub fn is_undelivered(&self) -> bool {
         match self {
-            Self::NotServing | Self::Draining | Self::TooManyStreams | Self::Overloaded => true,
+            Self::NotServing
+            | Self::BackendUnreachable
+            | Self::Draining
+            | Self::TooManyStreams
+            | Self::Overloaded => true,
             Self::CallFailed(failure) => failure.delivery == Delivery::No,
             _ => false,
         }

@@ -109,16 +109,34 @@ impl Drop for CancelOnDrop {
     }
 }
 
-/// Makes an opening call. `message` starts with space for its header.
+/// The request of an opening call. A key opens at most one call.
+#[derive(Clone)]
+pub struct OpeningMessage {
+    pub kind: OpenKind,
+    key: u64,
+    data: Bytes,
+}
+
+impl OpeningMessage {
+    /// `data` starts with space for its header.
+    pub fn new(openings: &Openings, kind: OpenKind, mut data: Vec<u8>) -> Self {
+        let key = openings.next_key.fetch_add(2, Ordering::Relaxed);
+        kind.write_header(key, &mut data);
+        let data = data.into();
+        Self { kind, key, data }
+    }
+
+    pub fn copy_with_new_key(&self, openings: &Openings) -> Self {
+        Self::new(openings, self.kind, self.data.to_vec())
+    }
+}
+
 pub async fn make_opening_call(
     shared: Arc<Shared>,
     endpoint: &Endpoint,
     destination: Destination<'_>,
-    kind: OpenKind,
-    mut message: Vec<u8>,
+    OpeningMessage { key, data, .. }: OpeningMessage,
 ) -> Result<Opened, StreamError> {
-    let key = shared.openings.next_key.fetch_add(2, Ordering::Relaxed);
-    kind.write_header(key, &mut message);
     shared.openings.early_streams.lock().insert(key, None);
     let mut guard = CancelOnDrop(None);
     let opening = guard.0.insert(Opening {
@@ -126,7 +144,7 @@ pub async fn make_opening_call(
         key,
         call: None,
     });
-    let call = (endpoint.call_when_ready(destination, &Bytes::from(message))).await;
+    let call = (endpoint.call_when_ready(destination, &data)).await;
     opening.call = Some(call.map_err(|error| StreamError::CallFailed(error.into()))?);
     opening.wait_for_answer().await
 }

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tframe::{
-    BindError, Config, Destination, Endpoint, FailureReason, PeerId, PeerIdentity, SendError,
+    BindError, Config, Destination, Endpoint, FailureReason, PeerId, PeerIdentity, ReplicaSet,
+    SendError,
 };
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -19,9 +20,9 @@ use tokio::time::Instant;
 
 use crate::backlog::Backlog;
 use crate::dispatch::run_dispatcher;
-use crate::grpc::EncodingQueue;
+use crate::grpc::{EncodingQueue, Target};
 use crate::link::{Link, LinkKey};
-use crate::open::{Incoming, Opened, Openings, make_opening_call};
+use crate::open::{Incoming, Opened, OpeningMessage, Openings, make_opening_call};
 use crate::wire::{ACCEPTOR_BIT, OPEN_HEADER_BYTES, OpenKind, ReplyKind};
 use crate::{Channel, Stream, StreamError};
 
@@ -242,17 +243,23 @@ impl Transport {
 
     /// Returns a channel to the server at `address`, for a generated client. It connects at its first RPC.
     pub fn create_channel(&self, address: SocketAddr) -> Channel {
-        self.create_rotating_channel(&[address])
+        Channel::new(self.clone(), Target::Address(address))
     }
 
-    /// Returns a channel that gives its RPCs to `addresses` in rotation. An RPC that is certainly
-    /// [undelivered](crate::is_undelivered) moves on to the next address, and no other RPC is repeated.
+    /// Returns a channel that balances its RPCs over `replicas`, with their retries and hedges. An RPC that is
+    /// not [idempotent](Channel::with_idempotent_methods) is repeated only if it is certainly
+    /// [undelivered](crate::is_undelivered). The RPC's deadline replaces the timeout of `replicas`.
     ///
     /// # Panics
     ///
-    /// If `addresses` is empty.
-    pub fn create_rotating_channel(&self, addresses: &[SocketAddr]) -> Channel {
-        Channel::new(self.clone(), addresses)
+    /// If `replicas` was not created with [`get_endpoint`](Self::get_endpoint).
+    pub fn create_balanced_channel(&self, replicas: ReplicaSet) -> Channel {
+        assert!(
+            replicas.get_endpoint().get_info().incarnation
+                == self.get_endpoint().get_info().incarnation,
+            "replicas has another endpoint than this transport; create it with get_endpoint()"
+        );
+        Channel::new(self.clone(), Target::Replicas(replicas))
     }
 
     /// Opens a stream to the handler of a peer's [`serve_streams`](Self::serve_streams), which gets `header`.
@@ -265,8 +272,8 @@ impl Transport {
         let shared = self.shared.clone();
         let endpoint = shared.endpoint.with_timeout(shared.get_peer_timeout());
         let message = [&[0; OPEN_HEADER_BYTES], header].concat();
-        let destination = destination.into();
-        match make_opening_call(shared, &endpoint, destination, OpenKind::Stream, message).await? {
+        let message = OpeningMessage::new(&shared.openings, OpenKind::Stream, message);
+        match make_opening_call(shared, &endpoint, destination.into(), message).await? {
             Opened::Accepted(stream) => Ok(stream),
             _ => Err(StreamError::Malformed),
         }

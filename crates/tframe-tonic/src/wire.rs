@@ -14,7 +14,7 @@ pub const MAX_AUDIT_KEY_COUNT: usize = 120;
 pub const ACCEPTOR_BIT: u64 = 1;
 
 /// The errors that cross the wire, by reason code. Any other is sent as the first.
-const REASONS: [StreamError; 9] = [
+const REASONS: [StreamError; 10] = [
     StreamError::Cancelled,
     StreamError::DeadlineExceeded,
     StreamError::NotServing,
@@ -24,6 +24,7 @@ const REASONS: [StreamError; 9] = [
     StreamError::TooLarge,
     StreamError::Overloaded,
     StreamError::Shed,
+    StreamError::BackendUnreachable,
 ];
 
 fn encode_reason(error: StreamError) -> u8 {

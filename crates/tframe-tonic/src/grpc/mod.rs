@@ -1,10 +1,14 @@
 //! gRPC's HTTP messages on opening calls and streams.
 
+mod balance;
 mod body;
 mod channel;
+mod client;
 mod encoding;
 mod head;
+mod method;
 mod server;
+mod service;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +17,9 @@ use http::{HeaderMap, HeaderName};
 use tframe::{Delivery, FailureReason};
 use tonic::{Code, Status};
 
-pub use self::channel::Channel;
+pub use self::channel::{Channel, Target};
 pub use self::encoding::EncodingQueue;
+pub use self::method::{MethodPattern, MethodPatternError};
 use crate::StreamError;
 
 impl From<StreamError> for Status {
@@ -34,6 +39,7 @@ impl From<StreamError> for Status {
                 _ => Code::Unavailable,
             },
             StreamError::NotServing
+            | StreamError::BackendUnreachable
             | StreamError::Draining
             | StreamError::Discarded
             | StreamError::PeerLost(_) => Code::Unavailable,

@@ -1,8 +1,6 @@
 //! The server's side of an RPC.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::{Pin, pin};
-use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +8,7 @@ use futures_util::future::{FutureExt, poll_immediate};
 use http::{Request, Response};
 use parking_lot::Mutex;
 use tframe::SendError;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tonic::body::Body;
 use tonic::transport::server::TcpConnectInfo;
@@ -19,13 +17,12 @@ use tower_service::Service;
 use super::body::{BodySource, CompleteBody, StreamBody};
 use super::encoding::MethodHash;
 use super::head::{put_response_head, take_request_head};
+use super::service::{BoxError, ServiceCall, ServiceError, ServiceResult, wait_until_ready};
 use super::{parse_timeout, wait_for_deadline};
 use crate::open::Incoming;
 use crate::transport::Protocol;
 use crate::wire::{OpenKind, ReplyKind};
 use crate::{Stream, StreamError, StreamSender, Transport};
-
-type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
 /// An RPC that has no response after this time moves to a stream, and so frees its call. A request does not
 /// say whether it is a query, a long poll or a stream whose first message comes much later.
@@ -66,43 +63,6 @@ fn spawn_task(task: impl Future<Output = ()> + Send + 'static) {
     tokio::spawn(Box::pin(task));
 }
 
-/// The response of a service, or the status for its error or panic.
-#[pin_project::pin_project(project = StateProjection)]
-enum ServiceCall<S: Service<Request<Body>>> {
-    Waiting(S, Option<Request<Body>>),
-    Called(#[pin] S::Future),
-}
-
-impl<S, B> Future for ServiceCall<S>
-where
-    S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>>,
-    B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
-{
-    type Output = Response<Body>;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Response<Body>> {
-        let poll_service = AssertUnwindSafe(|| {
-            loop {
-                match self.as_mut().project() {
-                    StateProjection::Called(future) => return future.poll(context),
-                    StateProjection::Waiting(service, request) => {
-                        ready!(service.poll_ready(context))?;
-                        let future = service.call(request.take().expect("the request is unused"));
-                        self.set(Self::Called(future));
-                    }
-                }
-            }
-        });
-        match catch_unwind(poll_service) {
-            Ok(poll) => poll.map(|result| match result {
-                Ok(response) => response.map(Body::new),
-                Err(error) => Status::from_error(error.into()).into_http(),
-            }),
-            Err(_) => Poll::Ready(Status::internal("the handler panicked").into_http()),
-        }
-    }
-}
-
 /// Removes the request's head from its data. Returns a request without a body, and its deadline.
 fn decode_head(incoming: &mut Incoming) -> Result<(Request<Body>, Option<Instant>), Status> {
     let mut request = take_request_head(&mut incoming.request.data)?;
@@ -117,15 +77,19 @@ fn decode_head(incoming: &mut Incoming) -> Result<(Request<Body>, Option<Instant
     Ok((request, deadline))
 }
 
-async fn handle_streaming_request<S>(mut incoming: Incoming, service: S)
+async fn handle_streaming_request<S>(mut incoming: Incoming, mut service: S)
 where
-    S: Service<Request<Body>>,
-    ServiceCall<S>: Future<Output = Response<Body>>,
+    S: Service<Request<Body>, Error: Into<BoxError>>,
+    ServiceCall<S>: Future<Output = ServiceResult>,
 {
     let (mut request, deadline) = match decode_head(&mut incoming) {
         Ok(parts) => parts,
         Err(status) => return send_status(&incoming, status).await,
     };
+    // The client sends the rest of its request after the reply, and can then no longer choose another replica.
+    if let Ok(Err(error)) = timeout(MAX_CALL_DURATION, wait_until_ready(&mut service)).await {
+        return send_error(&incoming, error).await;
+    }
     let Stream { sender, receiver } = match incoming.create_stream() {
         Ok(stream) => stream,
         Err(error) => return incoming.send_refusal(error).await,
@@ -141,7 +105,7 @@ where
 async fn handle_complete_request<S>(mut incoming: Incoming, service: S)
 where
     S: Service<Request<Body>>,
-    ServiceCall<S>: Future<Output = Response<Body>>,
+    ServiceCall<S>: Future<Output = ServiceResult>,
 {
     let (method, deadline);
     let mut response = pin!(match decode_complete_request(&mut incoming) {
@@ -153,16 +117,22 @@ where
     });
     let mut reply = Vec::with_capacity(tframe::SHORT_MESSAGE_BYTES);
     reply.push(ReplyKind::Complete as u8);
-    let mut encode_head = |response| BodySource::new(put_response(&mut reply, response));
-    let mut source = match poll_immediate(response.as_mut().map(&mut encode_head)).await {
-        Some(source) => source,
+    let mut encode_head = |result: ServiceResult| {
+        result.map(|response| BodySource::new(put_response(&mut reply, response)))
+    };
+    let result = match poll_immediate(response.as_mut().map(&mut encode_head)).await {
+        Some(result) => result,
         None => match Box::pin(wait_for_response(&incoming, response.as_mut())).await {
-            Some(Ok(response)) => encode_head(response),
+            Some(Ok(result)) => encode_head(result),
             Some(Err(stream)) => {
                 return Box::pin(answer_late(incoming, stream, response, deadline)).await;
             }
             None => return,
         },
+    };
+    let mut source = match result {
+        Ok(source) => source,
+        Err(error) => return Box::pin(send_error(&incoming, error)).await,
     };
     let max_bytes = incoming.shared.max_message_bytes;
     (incoming
@@ -193,8 +163,8 @@ fn decode_complete_request(
 /// Returns the response, a new stream if the response is late, or `None` if the call has ended.
 async fn wait_for_response(
     incoming: &Incoming,
-    response: Pin<&mut impl Future<Output = Response<Body>>>,
-) -> Option<Result<Response<Body>, Stream>> {
+    response: Pin<&mut impl Future<Output = ServiceResult>>,
+) -> Option<Result<ServiceResult, Stream>> {
     let create_late_stream = async {
         loop {
             sleep(MAX_CALL_DURATION).await;
@@ -215,7 +185,7 @@ async fn wait_for_response(
 async fn answer_late(
     incoming: Incoming,
     Stream { sender, receiver }: Stream,
-    response: Pin<&mut impl Future<Output = Response<Body>>>,
+    response: Pin<&mut impl Future<Output = ServiceResult>>,
     deadline: Option<Instant>,
 ) {
     receiver.close_unused();
@@ -233,6 +203,13 @@ fn put_response(message: &mut Vec<u8>, response: Response<Body>) -> Body {
             message.truncate(start_length);
             put_response(message, status.into_http())
         }
+    }
+}
+
+async fn send_error(incoming: &Incoming, error: ServiceError) {
+    match error {
+        ServiceError::Refused(error) => incoming.send_refusal(error).await,
+        ServiceError::Failed(status) => send_status(incoming, status).await,
     }
 }
 
@@ -275,13 +252,13 @@ async fn send_body(source: &mut BodySource, sender: &mut StreamSender) -> Result
 /// Sends the response's head as the stream's first message, and then its body.
 async fn answer_on_stream(
     mut sender: StreamSender,
-    response: Pin<&mut impl Future<Output = Response<Body>>>,
+    response: Pin<&mut impl Future<Output = ServiceResult>>,
     deadline: Option<Instant>,
 ) {
     let send_response = async {
         let response = tokio::select! {
             biased;
-            response = response => response,
+            result = response => result.unwrap_or_else(Response::from),
             error = sender.wait_until_closed() => return Err(error),
         };
         let mut head = Vec::new();

@@ -1,6 +1,7 @@
 //! Streams and RPCs between endpoints on a `MemoryNetwork`. `interop/` tests generated services.
 
 mod bad_input;
+mod replicas;
 mod rolling;
 mod rpcs;
 mod streams;
@@ -9,8 +10,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tframe::{Config, MemoryNetwork};
-use tframe_tonic::Transport;
+use tframe::{Config, MemoryNetwork, ReplicaSet};
+use tframe_tonic::{Channel, Transport};
 
 /// Only a failing test waits this long.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -37,6 +38,23 @@ impl Pair {
             address: server.get_endpoint().get_info().address,
             server,
         }
+    }
+
+    /// Binds `address`, as soon as any predecessor has freed it.
+    async fn bind_transport(&self, address: SocketAddr) -> Transport {
+        let mut endpoint = None;
+        // The predecessor frees the address when its last task has ended.
+        wait_until(|| {
+            endpoint = self.network.bind_endpoint(address, &Config::default()).ok();
+            endpoint.is_some()
+        })
+        .await;
+        Transport::new(endpoint.unwrap())
+    }
+
+    fn create_balanced_channel(&self, addresses: &[SocketAddr]) -> Channel {
+        let replicas = ReplicaSet::new(self.client.get_endpoint(), addresses.iter().copied());
+        self.client.create_balanced_channel(replicas)
     }
 
     async fn wait_until_streams_are_freed(&self) {

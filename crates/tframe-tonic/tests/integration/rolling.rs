@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use http::Request;
 use http_body_util::{BodyExt, Full};
-use tframe::Config;
 use tframe_tonic::{Channel, Transport};
 use tonic::body::Body;
 use tower::{ServiceExt, service_fn};
@@ -23,14 +22,7 @@ struct Progress {
 }
 
 async fn start_coordinator(pair: &Pair, address: SocketAddr) -> Transport {
-    let mut endpoint = None;
-    // The predecessor frees the address when its last task has ended.
-    wait_until(|| {
-        endpoint = pair.network.bind_endpoint(address, &Config::default()).ok();
-        endpoint.is_some()
-    })
-    .await;
-    let coordinator = Transport::new(endpoint.unwrap());
+    let coordinator = pair.bind_transport(address).await;
     tokio::spawn(coordinator.serve(coordinator.create_channel(pair.address)));
     assert!(coordinator.get_endpoint().wait_until_ready().await);
     coordinator
@@ -66,7 +58,7 @@ async fn rolling_restarts_fail_no_rpc() {
         coordinators.push(start_coordinator(&pair, address).await);
     }
     let progress = Arc::<Progress>::default();
-    let channel = pair.client.create_rotating_channel(&addresses);
+    let channel = pair.create_balanced_channel(&addresses);
     let clients = [(); 4].map(|()| tokio::spawn(repeat_rpcs(channel.clone(), progress.clone())));
     for address in addresses.into_iter().cycle().take(roll_count) {
         let expected_count = progress.rpc_count.load(Ordering::Relaxed) + 50;

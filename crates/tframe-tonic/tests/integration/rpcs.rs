@@ -18,7 +18,7 @@ use crate::{Pair, create_data, limit_duration, wait_until};
 
 type FrameSender = mpsc::UnboundedSender<Result<Frame<Bytes>, Status>>;
 /// A request, and the way to its response.
-type Exchange = (Request<Body>, oneshot::Sender<Response<Body>>);
+pub type Exchange = (Request<Body>, oneshot::Sender<Response<Body>>);
 
 pub async fn echo_body(request: Request<Body>) -> Result<Response<Body>, Infallible> {
     let (head, body) = request.into_parts();
@@ -37,17 +37,17 @@ fn create_channel(pair: &Pair) -> Channel {
     pair.client.create_channel(pair.address)
 }
 
-fn create_request(data: Bytes) -> Request<Body> {
+pub fn create_request(data: Bytes) -> Request<Body> {
     Request::new(Body::new(Full::new(data)))
 }
 
-fn create_body() -> (FrameSender, Body) {
+pub fn create_body() -> (FrameSender, Body) {
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let frames = futures_util::stream::poll_fn(move |context| receiver.poll_recv(context));
     (sender, Body::new(StreamBody::new(frames)))
 }
 
-async fn read_body(body: Body) -> Result<Bytes, Status> {
+pub async fn read_body(body: Body) -> Result<Bytes, Status> {
     Ok(limit_duration(body.collect()).await?.to_bytes())
 }
 
@@ -62,7 +62,7 @@ fn collect_exchanges(pair: &Pair) -> mpsc::UnboundedReceiver<Exchange> {
     receiver
 }
 
-fn get_status(metadata: &HeaderMap) -> Status {
+pub fn get_status(metadata: &HeaderMap) -> Status {
     Status::from_header_map(metadata).expect("the metadata has a status")
 }
 
@@ -427,41 +427,6 @@ async fn drain_timeout_fails_open_streams_at_both_ends() {
     assert_eq!(status.code(), Code::Unavailable, "{status}");
     assert!(!is_undelivered(&status));
     pair.wait_until_streams_are_freed().await;
-}
-
-#[tokio::test]
-async fn rotating_channel_repeats_only_undelivered_rpcs() {
-    let pair = Pair::new();
-    let bind_server = async |name: &'static str| {
-        let endpoint = pair
-            .network
-            .bind_endpoint("192.0.2.3:0", &Default::default());
-        let server = tframe_tonic::Transport::new(endpoint.unwrap());
-        let respond =
-            move |_| std::future::ready(Err::<Response<Body>, _>(Status::unavailable(name)));
-        tokio::spawn(server.serve(service_fn(respond)));
-        // The channel skips a server that is still starting.
-        assert!(server.get_endpoint().wait_until_ready().await);
-        server.get_endpoint().get_info().address
-    };
-    // The pair's server has no service.
-    let addresses = [
-        bind_server("first").await,
-        pair.address,
-        bind_server("second").await,
-    ];
-    let channel = pair.client.create_rotating_channel(&addresses);
-    let mut names = Vec::new();
-    for _ in 0..6 {
-        let response = channel
-            .clone()
-            .oneshot(Request::new(Body::empty()))
-            .await
-            .unwrap();
-        names.push(get_status(response.headers()).message().to_owned());
-    }
-    names.sort();
-    assert_eq!(names, [&["first"; 2][..], &["second"; 4]].concat());
 }
 
 #[tokio::test]

@@ -256,6 +256,16 @@ impl Endpoint {
             .push(Command::Connect(address));
     }
 
+    /// Queues an empty message that the engine at `address` confirms without its application.
+    pub(crate) fn probe(&self, address: SocketAddr) -> Result<Receipt, SendError> {
+        (self.submit(
+            Operation::Probe,
+            Target::Address(address),
+            Payload::Slice(&[]),
+        ))
+        .map(Receipt)
+    }
+
     /// Moves one peer, or with `None` all present and later peers, to kernel TCP or back.
     pub fn set_forced_tcp(&self, destination: Option<Destination<'_>>, forced: bool) {
         let shared = self.get_shared();

@@ -1,5 +1,7 @@
 //! Keeping a set's addresses current.
 
+use std::collections::HashMap;
+use std::hash::Hash;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::pin::pin;
@@ -8,6 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt};
+use tower::discover::{Change, Discover};
 
 use super::ReplicaSet;
 use crate::Endpoint;
@@ -22,8 +25,20 @@ impl ReplicaSet {
         name: impl ToSocketAddrs + Send + 'static,
         interval: Duration,
     ) -> io::Result<Self> {
+        Self::resolve_all(endpoint, vec![name], interval)
+    }
+
+    /// Like [`resolve`](Self::resolve), for the addresses of several names. A failed lookup keeps the previous
+    /// addresses of its name, and the other names still change.
+    pub fn resolve_all(
+        endpoint: &Endpoint,
+        names: Vec<impl ToSocketAddrs + Send + 'static>,
+        interval: Duration,
+    ) -> io::Result<Self> {
         let info = endpoint.get_info().clone();
-        let replicas = Self::new(endpoint, info.resolve_peers(&name)?);
+        let lookups = names.iter().map(|name| info.resolve_peers(name));
+        let mut address_lists = lookups.collect::<io::Result<Vec<_>>>()?;
+        let replicas = Self::new(endpoint, address_lists.concat());
         // The thread has no handle, which would keep the endpoint open.
         let shared = Arc::downgrade(&replicas.shared);
         let repeat_lookups = move || loop {
@@ -31,12 +46,15 @@ impl ReplicaSet {
             let Some(shared) = shared.upgrade() else {
                 return;
             };
-            match info.resolve_peers(&name) {
-                Ok(addresses) => _ = shared.table.lock().set_addresses(addresses),
-                Err(error) => {
-                    tracing::warn!(target: "tframe", %error, "cannot resolve the replicas")
+            for (name, address_list) in names.iter().zip(&mut address_lists) {
+                match info.resolve_peers(name) {
+                    Ok(addresses) => *address_list = addresses,
+                    Err(error) => {
+                        tracing::warn!(target: "tframe", %error, kept = ?address_list, "cannot resolve the replicas")
+                    }
                 }
             }
+            shared.table.lock().set_addresses(address_lists.concat());
         };
         (thread::Builder::new().name("tframe-resolve".into())).spawn(repeat_lookups)?;
         Ok(replicas)
@@ -51,5 +69,24 @@ impl ReplicaSet {
         while let Some(addresses) = updates.next().await {
             self.set_addresses(addresses);
         }
+    }
+
+    /// Makes the replicas those that tower's `discovery` has inserted and not removed, until it ends or fails.
+    /// Its first change replaces the current replicas.
+    pub async fn follow_discovery<D>(&self, discovery: D) -> Result<(), D::Error>
+    where
+        D: Discover<Key: Hash, Service = SocketAddr>,
+    {
+        let (mut discovery, mut addresses) = (pin!(discovery), HashMap::new());
+        while let Some(change) =
+            std::future::poll_fn(|context| discovery.as_mut().poll_discover(context)).await
+        {
+            match change? {
+                Change::Insert(key, address) => addresses.insert(key, address),
+                Change::Remove(key) => addresses.remove(&key),
+            };
+            self.set_addresses(addresses.values().copied());
+        }
+        Ok(())
     }
 }

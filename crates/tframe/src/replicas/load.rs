@@ -9,10 +9,11 @@ use tframe_proto::Nanos;
 
 use crate::read_clock;
 
-/// A replica's latency is forgotten with this time constant, so a slow or failed one is tried again.
+/// A replica's latency is forgotten with this time constant, so a slow one is tried again.
 const DECAY_NS: f64 = 1e9;
-/// A failure counts as a latency of this many times the hedge delay.
-const FAILURE_PENALTY_FACTOR: Nanos = 10;
+/// After a failure, a replica ranks behind all others for this long. Each failed trial doubles that, up to the maximum.
+const MIN_EXCLUSION_NS: Nanos = 500_000_000;
+const MAX_EXCLUSION_NS: Nanos = 4_000_000_000;
 /// A host's own stalls last milliseconds, and a hedge does not help against them.
 const MIN_HEDGE_DELAY_NS: Nanos = 5_000_000;
 /// The hedge delay before the first success.
@@ -32,9 +33,51 @@ struct Load {
     silent_since: Nanos,
     /// The attempts that were dropped after the hedge delay since the last outcome.
     overdue_count: u32,
+    /// `None` unless its last outcome was a failure.
+    exclusion: Option<Exclusion>,
+}
+
+/// No latency can stand for a failure, because that of a busy replica has no upper bound.
+#[derive(Clone, Copy, Debug)]
+struct Exclusion {
+    end_time: Nanos,
+    duration_ns: Nanos,
 }
 
 impl Load {
+    fn is_excluded(&self, now: Nanos) -> bool {
+        self.exclusion
+            .is_some_and(|exclusion| now < exclusion.end_time)
+    }
+
+    /// The first attempt after an exclusion is a trial. It starts the next exclusion, which a success ends.
+    fn add_attempt(&mut self, now: Nanos) {
+        if self.open_count == 0 {
+            self.silent_since = now;
+        }
+        self.open_count += 1;
+        if let Some(exclusion) = self.exclusion.filter(|_| !self.is_excluded(now)) {
+            self.exclude(now, (2 * exclusion.duration_ns).min(MAX_EXCLUSION_NS));
+        }
+    }
+
+    fn add_outcome(&mut self, now: Nanos, elapsed_ns: Nanos, is_success: bool) {
+        self.add_sample(now, elapsed_ns);
+        (self.silent_since, self.overdue_count) = (now, 0);
+        match (is_success, self.exclusion) {
+            (true, _) => self.exclusion = None,
+            (false, None) => self.exclude(now, MIN_EXCLUSION_NS),
+            (false, Some(exclusion)) => self.exclude(now, exclusion.duration_ns),
+        }
+    }
+
+    fn exclude(&mut self, now: Nanos, duration_ns: Nanos) {
+        self.exclusion = Some(Exclusion {
+            end_time: now + duration_ns,
+            duration_ns,
+        });
+    }
+
     fn compute_decay(&self, now: Nanos) -> f64 {
         (-(now.saturating_sub(self.sampled_at) as f64) / DECAY_NS).exp()
     }
@@ -73,8 +116,9 @@ struct Replica {
 pub(super) struct LoadTable {
     /// In the order of their addresses.
     replicas: Vec<Replica>,
-    /// The mean latency of the successful attempts, and its mean deviation.
-    latency_ns: Option<(f64, f64)>,
+    /// The mean latency of the successful attempts and its mean deviation, indexed by `is_idempotent`. Slow
+    /// writes would otherwise delay the hedges of fast queries.
+    latencies_ns: [Option<(f64, f64)>; 2],
 }
 
 impl LoadTable {
@@ -103,34 +147,47 @@ impl LoadTable {
             .collect()
     }
 
-    /// Returns the cheaper of two random replicas. A further attempt, which is rare, takes the cheapest untried one.
+    /// Returns the cheaper of two random replicas that are not excluded. A further attempt, which is rare, takes
+    /// the best untried one.
     fn select_replica(&self, now: Nanos, tried_addresses: &[SocketAddr]) -> Option<&Replica> {
-        let compute_cost = |replica: &&Replica| replica.load.lock().compute_cost(now).to_bits();
-        let count = self.replicas.len();
-        if count < 2 || !tried_addresses.is_empty() {
-            return (self.replicas.iter())
-                .filter(|replica| !tried_addresses.contains(&replica.address))
-                .min_by_key(compute_cost);
+        let compute_rank = |replica: &&Replica| {
+            let load = replica.load.lock();
+            (load.is_excluded(now), load.compute_cost(now).to_bits())
+        };
+        if tried_addresses.is_empty()
+            && let Some(first) = self.draw_replica(now, None)
+        {
+            let second = self.draw_replica(now, Some(first.address));
+            return [first].into_iter().chain(second).min_by_key(compute_rank);
         }
-        let first = fastrand::usize(..count);
-        let second = (first + fastrand::usize(1..count)) % count;
-        Some(std::cmp::min_by_key(
-            &self.replicas[first],
-            &self.replicas[second],
-            compute_cost,
-        ))
+        (self.replicas.iter())
+            .filter(|replica| !tried_addresses.contains(&replica.address))
+            .min_by_key(compute_rank)
     }
 
-    fn compute_hedge_delay(&self) -> Nanos {
-        self.latency_ns
-            .map_or(INITIAL_HEDGE_DELAY_NS, |(mean, deviation)| {
+    /// Returns the first replica from a random index that is neither excluded nor at `skipped_address`.
+    fn draw_replica(&self, now: Nanos, skipped_address: Option<SocketAddr>) -> Option<&Replica> {
+        let (earlier, later) = self
+            .replicas
+            .split_at(fastrand::usize(..self.replicas.len().max(1)));
+        (later.iter().chain(earlier)).find(|replica| {
+            Some(replica.address) != skipped_address && !replica.load.lock().is_excluded(now)
+        })
+    }
+
+    fn compute_hedge_delay(&self, is_idempotent: bool) -> Nanos {
+        self.latencies_ns[usize::from(is_idempotent)].map_or(
+            INITIAL_HEDGE_DELAY_NS,
+            |(mean, deviation)| {
                 ((mean + deviation.max(mean / 8.0) * 4.0) as Nanos).max(MIN_HEDGE_DELAY_NS)
-            })
+            },
+        )
     }
 
-    fn add_success(&mut self, latency_ns: Nanos) {
+    fn add_success(&mut self, is_idempotent: bool, latency_ns: Nanos) {
         let sample = latency_ns as f64;
-        let (mean, deviation) = self.latency_ns.get_or_insert((sample, sample / 2.0));
+        let (mean, deviation) =
+            self.latencies_ns[usize::from(is_idempotent)].get_or_insert((sample, sample / 2.0));
         *deviation += ((sample - *mean).abs() - *deviation) * LATENCY_GAIN;
         *mean += (sample - *mean) * LATENCY_GAIN;
     }
@@ -139,11 +196,14 @@ impl LoadTable {
 /// One call to one replica. If it is dropped unfinished, it has taken at least that long.
 pub(super) struct Attempt<'a> {
     pub(super) address: SocketAddr,
+    /// Whether the set has another replica.
+    pub(super) has_alternative: bool,
     /// After this long it is unusually slow.
     pub(super) hedge_delay_ns: Nanos,
     table: &'a Mutex<LoadTable>,
     load: Arc<Mutex<Load>>,
     started_at: Nanos,
+    is_idempotent: bool,
     /// `None` until it has an outcome.
     has_succeeded: Option<bool>,
 }
@@ -154,22 +214,21 @@ impl<'a> Attempt<'a> {
         table: &'a Mutex<LoadTable>,
         now: Nanos,
         tried_addresses: &[SocketAddr],
+        is_idempotent: bool,
         take_budget: impl FnOnce() -> bool,
     ) -> Option<Self> {
         let locked_table = table.lock();
         let replica =
             (locked_table.select_replica(now, tried_addresses)).filter(|_| take_budget())?;
-        let mut load = replica.load.lock();
-        if load.open_count == 0 {
-            load.silent_since = now;
-        }
-        load.open_count += 1;
+        replica.load.lock().add_attempt(now);
         Some(Self {
             address: replica.address,
-            hedge_delay_ns: locked_table.compute_hedge_delay(),
+            has_alternative: locked_table.replicas.len() > 1,
+            hedge_delay_ns: locked_table.compute_hedge_delay(is_idempotent),
             table,
             load: replica.load.clone(),
             started_at: now,
+            is_idempotent,
             has_succeeded: None,
         })
     }
@@ -184,23 +243,18 @@ impl Drop for Attempt<'_> {
         let now = read_clock();
         let elapsed_ns = now - self.started_at;
         if self.has_succeeded == Some(true) {
-            self.table.lock().add_success(elapsed_ns);
+            self.table
+                .lock()
+                .add_success(self.is_idempotent, elapsed_ns);
         }
         let mut load = self.load.lock();
         load.open_count -= 1;
         match self.has_succeeded {
-            Some(true) => load.add_sample(now, elapsed_ns),
-            Some(false) => load.add_sample(
-                now,
-                elapsed_ns.max(FAILURE_PENALTY_FACTOR * self.hedge_delay_ns),
-            ),
-            None if elapsed_ns >= self.hedge_delay_ns => {
-                return load.add_overdue_attempt(now, elapsed_ns);
-            }
-            None if elapsed_ns as f64 > load.latency_ns => return load.add_sample(now, elapsed_ns),
-            None => return,
+            Some(is_success) => load.add_outcome(now, elapsed_ns, is_success),
+            None if elapsed_ns >= self.hedge_delay_ns => load.add_overdue_attempt(now, elapsed_ns),
+            None if elapsed_ns as f64 > load.latency_ns => load.add_sample(now, elapsed_ns),
+            None => {}
         }
-        (load.silent_since, load.overdue_count) = (now, 0);
     }
 }
 
@@ -230,6 +284,34 @@ mod tests {
         let add_slow_sample = |load: &mut Load| load.add_sample(0, 50 * MILLISECOND);
         assert_eq!(count_selections(1000 * MILLISECOND, add_slow_sample), 0);
         assert!(count_selections(5000 * MILLISECOND, add_slow_sample) > 100);
+    }
+
+    #[test]
+    fn failed_replicas_get_only_trials_however_slow_the_live_one_is() {
+        let mut table = LoadTable::default();
+        table.set_addresses(Vec::from_iter(
+            (1..=4).map(|port| ([192, 0, 2, 1], port).into()),
+        ));
+        let live_address = table.replicas[3].address;
+        let run_calls = |times_ms: std::ops::Range<Nanos>, has_recovered| {
+            let is_other = |now| {
+                let replica = table.select_replica(now, &[]).unwrap();
+                let (mut load, is_live) = (replica.load.lock(), replica.address == live_address);
+                load.add_attempt(now);
+                load.open_count -= 1;
+                let elapsed_ns = if is_live { 300 * MILLISECOND } else { 1000 };
+                load.add_outcome(now, elapsed_ns, is_live || has_recovered);
+                !is_live
+            };
+            times_ms
+                .map(|time| time * MILLISECOND)
+                .map(is_other)
+                .filter(|&is_other| is_other)
+                .count()
+        };
+        // Each is tried after 0, 0.5, 1.5, 3.5 and 7.5 s.
+        assert_eq!(run_calls(0..10_000, false), 3 * 5);
+        assert!(run_calls(12_000..13_000, true) > 900);
     }
 
     #[test]

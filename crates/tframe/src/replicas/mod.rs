@@ -1,24 +1,23 @@
 //! Calls to interchangeable servers. See `journal/replica-set.md`.
 
+mod attempts;
 mod discovery;
 mod load;
 
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{BoxFuture, Either, FutureExt, select};
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use futures_util::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
-use tframe_proto::{Delivery, FailureReason, Nanos};
-use tower::retry::budget::{Budget, TpsBudget};
+use tower::retry::budget::TpsBudget;
 use tower_service::Service;
 
-use self::load::{Attempt, LoadTable};
-use crate::{Endpoint, Failure, Reply, read_clock};
+pub use self::attempts::AttemptError;
+use self::load::LoadTable;
+use crate::{Endpoint, Failure, Reply};
 
 /// Retries and hedges are each limited to a share of the calls within this time, plus a minimum rate.
 const BUDGET_WINDOW: Duration = Duration::from_secs(10);
@@ -37,8 +36,9 @@ struct Shared {
 /// Balances calls over replicas by their load, and avoids those that are down, draining or slow.
 ///
 /// A call is repeated at another replica only if it was certainly not delivered, unless it is
-/// [idempotent](Self::with_idempotent_calls). It tries each replica at most once, and does not wait for one
-/// that is starting. Clones share the replicas. The futures work on any executor.
+/// [idempotent](Self::with_idempotent_calls). It passes a replica that is known to be down, starting or draining.
+/// Only when all have failed does it wait for those, for at most 2 s. Clones share the replicas. The futures
+/// work on any executor.
 ///
 /// ```
 /// use tframe::{Config, Endpoint, ReplicaSet, block_on};
@@ -69,7 +69,7 @@ impl ReplicaSet {
             hedge_budget: TpsBudget::new(BUDGET_WINDOW, MIN_HEDGES_PER_SECOND, HEDGE_RATIO),
         };
         let replicas = Self {
-            endpoint: endpoint.with_fail_fast(),
+            endpoint: endpoint.clone(),
             shared: shared.into(),
             is_idempotent: false,
         };
@@ -99,6 +99,14 @@ impl ReplicaSet {
         }
     }
 
+    /// Returns a clone whose calls fail at once if every replica is known to be down, starting or draining.
+    pub fn with_fail_fast(&self) -> Self {
+        Self {
+            endpoint: self.endpoint.with_fail_fast(),
+            ..self.clone()
+        }
+    }
+
     /// Returns a clone for requests that several replicas may execute. Its calls are repeated after any
     /// failure of a replica, and a call that takes unusually long is also sent to another.
     pub fn with_idempotent_calls(&self) -> Self {
@@ -106,6 +114,16 @@ impl ReplicaSet {
             is_idempotent: true,
             ..self.clone()
         }
+    }
+
+    /// Returns whether this clone is from [`with_idempotent_calls`](Self::with_idempotent_calls).
+    pub fn is_idempotent(&self) -> bool {
+        self.is_idempotent
+    }
+
+    /// Returns the endpoint that makes the calls.
+    pub fn get_endpoint(&self) -> &Endpoint {
+        &self.endpoint
     }
 
     /// Calls a replica. [`Reply::get_peer`] addresses the one that has answered.
@@ -118,81 +136,6 @@ impl ReplicaSet {
         })
         .await
     }
-
-    /// Like [`call`](Self::call), for a layer that makes each attempt itself.
-    ///
-    /// `start_attempt` gets a replica's address, and a fail-fast handle with the remaining timeout, by which its
-    /// future must complete. The futures of the other attempts are dropped when one succeeds.
-    pub async fn run_attempts<T, F>(
-        &self,
-        mut start_attempt: impl FnMut(Endpoint, SocketAddr) -> F,
-    ) -> Result<T, Failure>
-    where
-        F: Future<Output = Result<T, Failure>>,
-    {
-        let Shared {
-            table,
-            retry_budget,
-            hedge_budget,
-        } = &*self.shared;
-        let deadline = read_clock() + self.endpoint.get_timeout_ns();
-        let mut failure = Failure {
-            reason: FailureReason::Unreachable,
-            delivery: Delivery::No,
-        };
-        let (mut attempts, mut tried_addresses) = (FuturesUnordered::new(), Vec::new());
-        retry_budget.deposit();
-        hedge_budget.deposit();
-        // The budget of the next attempt, which the first does not need.
-        let mut budget: Option<&TpsBudget> = None;
-        let mut may_start = true;
-        loop {
-            let (now, mut hedge_at) = (read_clock(), Nanos::MAX);
-            if may_start
-                && let Some(attempt) = Attempt::begin(table, now, &tried_addresses, || {
-                    budget.is_none_or(|budget| now < deadline && budget.withdraw())
-                })
-            {
-                tried_addresses.push(attempt.address);
-                if self.is_idempotent {
-                    hedge_at = now + attempt.hedge_delay_ns;
-                }
-                let timeout = Duration::from_nanos(deadline.saturating_sub(now));
-                let future = start_attempt(self.endpoint.with_timeout(timeout), attempt.address);
-                attempts.push(future.inspect(|result| attempt.finish(result.is_ok())));
-            }
-            let hedge_timer = pin!(async {
-                match hedge_at {
-                    Nanos::MAX => std::future::pending().await,
-                    _ => self.endpoint.sleep_until(hedge_at).await,
-                }
-            });
-            match select(attempts.next(), hedge_timer).await {
-                Either::Left((None, _)) => return Err(failure),
-                Either::Left((Some(Ok(value)), _)) => return Ok(value),
-                Either::Left((Some(Err(latest)), _)) => {
-                    (may_start, budget) = (self.may_repeat(latest), Some(retry_budget));
-                    failure = combine_failures(failure, latest);
-                }
-                Either::Right(_) => (may_start, budget) = (true, Some(hedge_budget)),
-            }
-        }
-    }
-
-    fn may_repeat(&self, failure: Failure) -> bool {
-        use FailureReason::{Cancelled, Closed, Superseded, TooLarge};
-        (self.is_idempotent || failure.delivery == Delivery::No)
-            && !matches!(failure.reason, Cancelled | Closed | Superseded | TooLarge)
-    }
-}
-
-/// Returns the failure that came closest to a delivery, or else the later one.
-fn combine_failures(earlier: Failure, later: Failure) -> Failure {
-    std::cmp::max_by_key(earlier, later, |failure| match failure.delivery {
-        Delivery::No => 0,
-        Delivery::Unknown => 1,
-        Delivery::Yes => 2,
-    })
 }
 
 /// It is always ready. A call fails as `Backpressure` if the queues to all replicas are full.

@@ -10,6 +10,7 @@ use tframe::{
     Bytes, Config, Delivery, Endpoint, Failure, FailureReason, MemoryNetwork, Received, ReplicaSet,
     block_on,
 };
+use tower::discover::Change;
 
 use crate::support::*;
 
@@ -128,7 +129,8 @@ fn slow_idempotent_call_is_hedged_and_the_other_attempt_cancelled() {
 #[test]
 fn failure_of_an_idempotent_call_has_the_delivery_of_any_attempt() {
     let fixture = Fixture::new();
-    let mut outcomes = [REFUSAL, REPLY_FAILURE, REFUSAL].into_iter();
+    // The two replicas that refuse answer their probes, and so get a second attempt each.
+    let mut outcomes = [REFUSAL, REPLY_FAILURE, REFUSAL, REFUSAL, REFUSAL].into_iter();
     let replicas = fixture.replicas.with_idempotent_calls();
     let attempts =
         replicas.run_attempts(|_, _| std::future::ready(Err::<(), _>(outcomes.next().unwrap())));
@@ -175,6 +177,27 @@ fn idempotent_calls_pass_a_replica_that_is_cut_off() {
 }
 
 #[test]
+fn only_replica_is_awaited_through_an_outage() {
+    let Fixture {
+        network,
+        servers,
+        replicas,
+        ..
+    } = &Fixture::new();
+    let address = get_address(&servers[0]);
+    replicas.set_addresses([address]);
+    network.set_connected(address.ip(), false);
+    let call = spawn_call(&replicas.with_timeout(TIMEOUT));
+    // A fail-fast call that has been transmitted fails after about 0.9 s.
+    std::thread::sleep(Duration::from_millis(1500));
+    network.set_connected(address.ip(), true);
+    servers[0]
+        .reply(&servers[0].recv_timeout(TIMEOUT).unwrap(), b"reply")
+        .unwrap();
+    assert_eq!(call.join().unwrap().unwrap(), "reply");
+}
+
+#[test]
 fn set_follows_a_stream_of_addresses() {
     let Fixture {
         servers, replicas, ..
@@ -184,6 +207,50 @@ fn set_follows_a_stream_of_addresses() {
     assert_eq!(replicas.list_addresses(), [address]);
     replicas.set_addresses([]);
     assert_eq!(spawn_call(replicas).join().unwrap(), Err(REFUSAL));
+}
+
+#[test]
+fn set_follows_a_tower_discovery_until_its_error() {
+    let Fixture {
+        servers, replicas, ..
+    } = &Fixture::new();
+    let addresses = servers.each_ref().map(get_address);
+    let changes = [
+        Ok(Change::Insert("kept", addresses[0])),
+        Ok(Change::Insert("removed", addresses[1])),
+        Ok(Change::Insert("kept", addresses[2])),
+        Ok(Change::Remove("removed")),
+        Err("the discovery failed"),
+    ];
+    let result = block_on(replicas.follow_discovery(futures_util::stream::iter(changes)));
+    assert_eq!(result, Err("the discovery failed"));
+    assert_eq!(replicas.list_addresses(), [addresses[2]]);
+}
+
+#[test]
+fn call_waits_for_a_starting_replica_although_the_others_are_cut_off_or_down() {
+    let Fixture {
+        network,
+        servers,
+        replicas,
+        ..
+    } = Fixture::new();
+    let addresses = servers.each_ref().map(get_address);
+    servers
+        .iter()
+        .for_each(|server| server.shut_down_blocking(TIMEOUT));
+    drop(servers);
+    network.set_connected(addresses[0].ip(), false);
+    assert_eq!(
+        spawn_call(&replicas.with_fail_fast()).join().unwrap(),
+        Err(REFUSAL)
+    );
+    let successor = bind_in_memory(&network, &addresses[1].to_string(), &Config::default());
+    let call = spawn_call(&replicas);
+    successor
+        .reply(&successor.recv_timeout(TIMEOUT).unwrap(), b"reply")
+        .unwrap();
+    assert_eq!(call.join().unwrap().unwrap(), "reply");
 }
 
 /// A name whose addresses the test sets. It counts its lookups.
@@ -224,4 +291,21 @@ fn set_follows_its_name_and_outlasts_a_failed_lookup() {
     }
     drop(replicas);
     wait_until("the lookups have ended", || Arc::strong_count(&name.0) == 1);
+}
+
+#[test]
+fn failed_lookup_of_one_name_does_not_delay_the_change_of_another() {
+    let Fixture {
+        client, servers, ..
+    } = &Fixture::new();
+    let addresses = servers.each_ref().map(get_address);
+    let names = [0, 1].map(|index| ChangingName(Arc::new(Mutex::new((vec![addresses[index]], 0)))));
+    let replicas =
+        ReplicaSet::resolve_all(client, names.to_vec(), Duration::from_millis(1)).unwrap();
+    assert_eq!(replicas.list_addresses(), addresses[..2]);
+    names[0].0.lock().unwrap().0.clear();
+    names[1].0.lock().unwrap().0 = vec![addresses[2]];
+    wait_until("the second name has changed", || {
+        replicas.list_addresses() == [addresses[0], addresses[2]]
+    });
 }

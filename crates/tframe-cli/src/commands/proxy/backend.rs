@@ -1,8 +1,10 @@
 //! `--backend`: the HTTP/2 client of the local server.
 
-use std::convert::Infallible;
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use http::uri::{Authority, Scheme};
@@ -10,6 +12,7 @@ use http::{HeaderValue, Request, Response, Uri};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tframe::PeerIdentity;
+use tframe_tonic::StreamError;
 use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::Mutex;
 use tonic::Status;
@@ -29,6 +32,9 @@ struct Backend {
     address: Address,
     authority: Authority,
     connection: Mutex<Option<SendRequest<Body>>>,
+    /// Whether the last connection attempt failed. Only the first failure of a series is logged.
+    is_unreachable: AtomicBool,
+    counters: Arc<RpcCounters>,
 }
 
 impl Backend {
@@ -55,16 +61,37 @@ impl Backend {
         Ok(sender)
     }
 
-    async fn get_connection(&self) -> io::Result<SendRequest<Body>> {
+    /// Returns the open connection without waiting, if there is one.
+    fn find_connection(&self) -> Option<SendRequest<Body>> {
+        let connection = self.connection.try_lock().ok()?;
+        connection.clone().filter(|sender| !sender.is_closed())
+    }
+
+    async fn get_connection(self: Arc<Self>) -> Result<SendRequest<Body>, StreamError> {
         let mut connection = self.connection.lock().await;
-        Ok(match &*connection {
-            Some(sender) if !sender.is_closed() => sender.clone(),
-            _ => connection.insert(self.open_connection().await?).clone(),
-        })
+        if let Some(sender) = connection.clone().filter(|sender| !sender.is_closed()) {
+            return Ok(sender);
+        }
+        let result = self.open_connection().await;
+        let was_unreachable = self.is_unreachable.swap(result.is_err(), Ordering::Relaxed);
+        match result {
+            Ok(sender) => Ok(connection.insert(sender).clone()),
+            Err(error) => {
+                if !was_unreachable {
+                    eprintln!(
+                        "warning: cannot connect to --backend {}: {error}",
+                        self.address
+                    );
+                }
+                self.counters.count_refusal();
+                Err(StreamError::BackendUnreachable)
+            }
+        }
     }
 
     async fn forward_rpc(
         self: Arc<Self>,
+        mut connection: SendRequest<Body>,
         request: Request<Body>,
     ) -> Result<Response<Body>, Status> {
         let (mut head, body) = request.into_parts();
@@ -83,9 +110,6 @@ impl Backend {
             );
             head.headers = metadata.into_headers();
         }
-        let mut connection = (self.get_connection().await).map_err(|error| {
-            Status::unavailable(format!("the proxy cannot connect to its backend: {error}"))
-        })?;
         match connection
             .send_request(Request::from_parts(head, body))
             .await
@@ -103,26 +127,81 @@ impl Backend {
     }
 }
 
-/// Returns the service that passes every RPC to `address`, and to no other.
-pub fn create_service(
-    address: Address,
-    counters: Arc<RpcCounters>,
-) -> impl Service<Request<Body>, Response = Response<Body>, Error = Infallible, Future: Send> + Clone
-{
-    let authority = match &address {
-        Address::Tcp(address) => Authority::try_from(address.to_string()).ok(),
-        Address::Unix(_) => None,
-    };
-    let backend = Arc::new(Backend {
-        address,
-        authority: authority.unwrap_or(Authority::from_static("localhost")),
-        connection: Mutex::default(),
-    });
-    tower::service_fn(move |request| {
-        let backend = backend.clone();
-        let response = relay_rpc(request, counters.clone(), |request| {
-            backend.forward_rpc(request)
-        });
-        async { Ok(response.await) }
-    })
+/// Passes every RPC to one address, and to no other. It is ready once it has a connection, so an RPC that cannot
+/// reach the backend is refused as undelivered, and its client tries another replica.
+pub struct BackendService {
+    backend: Arc<Backend>,
+    readiness: Readiness,
+}
+
+#[derive(Default)]
+enum Readiness {
+    #[default]
+    Unknown,
+    Connecting(Pin<Box<dyn Future<Output = Result<SendRequest<Body>, StreamError>> + Send>>),
+    Connected(SendRequest<Body>),
+}
+
+impl BackendService {
+    pub fn new(address: Address, counters: Arc<RpcCounters>) -> Self {
+        let authority = match &address {
+            Address::Tcp(address) => Authority::try_from(address.to_string()).ok(),
+            Address::Unix(_) => None,
+        };
+        let backend = Backend {
+            address,
+            authority: authority.unwrap_or(Authority::from_static("localhost")),
+            connection: Mutex::default(),
+            is_unreachable: AtomicBool::new(false),
+            counters,
+        };
+        Self {
+            backend: backend.into(),
+            readiness: Readiness::Unknown,
+        }
+    }
+}
+
+impl Clone for BackendService {
+    fn clone(&self) -> Self {
+        Self {
+            backend: self.backend.clone(),
+            readiness: Readiness::Unknown,
+        }
+    }
+}
+
+impl Service<Request<Body>> for BackendService {
+    type Response = Response<Body>;
+    type Error = StreamError;
+    type Future = Pin<Box<dyn Future<Output = Result<Response<Body>, StreamError>> + Send>>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), StreamError>> {
+        loop {
+            self.readiness = match &mut self.readiness {
+                Readiness::Unknown => match self.backend.find_connection() {
+                    Some(connection) => Readiness::Connected(connection),
+                    None => Readiness::Connecting(Box::pin(self.backend.clone().get_connection())),
+                },
+                Readiness::Connecting(future) => {
+                    Readiness::Connected(ready!(future.as_mut().poll(context))?)
+                }
+                Readiness::Connected(_) => return Poll::Ready(Ok(())),
+            };
+        }
+    }
+
+    fn call(&mut self, request: Request<Body>) -> Self::Future {
+        let Readiness::Connected(connection) = std::mem::take(&mut self.readiness) else {
+            panic!("call must follow a successful poll_ready");
+        };
+        let backend = self.backend.clone();
+        Box::pin(async move {
+            let counters = backend.counters.clone();
+            Ok(relay_rpc(request, counters, |request| {
+                backend.forward_rpc(connection, request)
+            })
+            .await)
+        })
+    }
 }

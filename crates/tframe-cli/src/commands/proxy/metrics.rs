@@ -19,6 +19,12 @@ pub struct RpcCounters {
     ended_counts: [AtomicU64; CODE_COUNT],
 }
 
+impl RpcCounters {
+    pub fn count_refusal(&self) {
+        self.ended_counts[Code::Unavailable as usize].fetch_add(1, Ordering::Relaxed);
+    }
+}
+
 /// Counts an RPC as open until it is dropped, and then under its status, or as cancelled without one.
 pub struct OpenRpc {
     counters: Arc<RpcCounters>,

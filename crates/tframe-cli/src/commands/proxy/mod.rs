@@ -14,12 +14,13 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tframe::attached::MetricsServer;
-use tframe::{Config, Endpoint, SendError};
-use tframe_tonic::Transport;
+use tframe::{Config, Endpoint, ReplicaSet, SendError};
+use tframe_tonic::{MethodPattern, Transport};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use self::address::Address;
+use self::backend::BackendService;
 use self::listener::Listener;
 use self::metrics::{Metrics, ProxyStatus};
 use crate::endpoint::{ConfigOptions, StopFlag, raise_descriptor_limit, resolve_peer};
@@ -34,7 +35,7 @@ pub struct Args {
     /// Take cleartext HTTP/2 gRPC from local clients at IP:PORT or unix:PATH
     #[arg(long, value_name = "ADDRESS", requires = "to")]
     listen: Option<Address>,
-    /// The tframe endpoints that get the RPCs from --listen, in rotation
+    /// The tframe endpoints that get the RPCs from --listen, by their load; a name stands for all its addresses
     #[arg(
         long,
         value_name = "HOST:PORT",
@@ -42,6 +43,13 @@ pub struct Args {
         requires = "listen"
     )]
     to: Vec<String>,
+    /// Time between the lookups of the names in --to
+    #[arg(long, value_name = "MS", default_value_t = 5000, requires = "to", value_parser = clap::value_parser!(u32).range(1..))]
+    resolve_interval_ms: u32,
+    /// Methods that several of --to may execute, as package.Service or package.Service/Method; they are hedged,
+    /// and repeated after any failure
+    #[arg(long, value_name = "METHOD", value_delimiter = ',', requires = "to")]
+    idempotent: Vec<MethodPattern>,
     /// Allow a --listen address that is not loopback; whoever reaches it can then call --to
     #[arg(long, requires = "listen")]
     allow_remote_clients: bool,
@@ -78,12 +86,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
              use loopback or unix:PATH, or pass --allow-remote-clients"
         );
     }
-    let resolve_target = |text: &String| resolve_peer(text, Some(args.bind.ip()));
-    let targets: Vec<_> = args
-        .to
-        .iter()
-        .map(resolve_target)
-        .collect::<Result<_, _>>()?;
+    // This reports the name at fault, and precedes the bind.
+    for target in &args.to {
+        resolve_peer(target, Some(args.bind.ip()))?;
+    }
     let mut config = args.config.load_config()?;
     let metrics_address = args.metrics_address.or(config.metrics_address.take());
     let config = Config {
@@ -96,13 +102,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    runtime.block_on(run_proxy(args, endpoint, &targets, metrics_address))
+    runtime.block_on(run_proxy(args, endpoint, metrics_address))
 }
 
 async fn run_proxy(
     args: Args,
     endpoint: Endpoint,
-    targets: &[SocketAddr],
     metrics_address: Option<SocketAddr>,
 ) -> anyhow::Result<()> {
     let stop = Arc::new(StopSignal(Notify::new()));
@@ -121,7 +126,7 @@ async fn run_proxy(
         addresses["metrics_address"] = address.to_string().into();
     }
     if let Some(address) = args.backend {
-        let service = backend::create_service(address, metrics.incoming.clone());
+        let service = BackendService::new(address, metrics.incoming.clone());
         tokio::spawn(transport.serve(service));
     }
     let (stop_listening, listening_end) = tokio::sync::oneshot::channel::<()>();
@@ -130,7 +135,12 @@ async fn run_proxy(
         let listener = (Listener::bind(address).await)
             .with_context(|| format!("cannot listen at --listen {address}"))?;
         addresses["listen"] = listener.get_address()?.to_string().into();
-        let channel = transport.create_rotating_channel(targets);
+        let interval = Duration::from_millis(args.resolve_interval_ms.into());
+        let replicas =
+            ReplicaSet::resolve_all(endpoint, args.to, interval).context("cannot resolve --to")?;
+        let channel = transport
+            .create_balanced_channel(replicas)
+            .with_idempotent_methods(args.idempotent);
         let counters = metrics.outgoing.clone();
         listening = Some(tokio::spawn(listener.serve_clients(
             channel,

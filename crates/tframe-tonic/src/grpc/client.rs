@@ -1,0 +1,217 @@
+//! The client's side of an RPC.
+
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Request, Response};
+use tframe::{Endpoint, FailureReason};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use tonic::body::Body;
+use tonic::{Code, Status};
+
+use super::body::{BodySource, CompleteBody, StreamBody, Upload};
+use super::head::{MAX_HEAD_BYTES, put_request_head, take_response_head};
+use super::{create_status, parse_timeout, wait_for_deadline};
+use crate::open::{Opened, OpeningMessage, make_opening_call};
+use crate::transport::Shared;
+use crate::wire::{ChunkKind, OPEN_HEADER_BYTES, OpenKind};
+use crate::{Stream, StreamError, StreamReceiver, StreamSender};
+
+pub type RpcResult = Result<Response<Body>, Status>;
+
+pub struct EncodedRequest {
+    pub message: OpeningMessage,
+    /// The rest of the body, unless `message` has all of it.
+    pub source: Option<Box<BodySource>>,
+    pub deadline: Option<Instant>,
+}
+
+/// Encodes the opening call, with as much of the body as is ready.
+pub fn encode_request(shared: &Shared, request: Request<Body>) -> Result<EncodedRequest, Status> {
+    let deadline = parse_timeout(request.headers())?.map(|timeout| Instant::now() + timeout);
+    let (head, body) = request.into_parts();
+    let mut source = BodySource::new(body);
+    source.read_ahead(shared.max_message_bytes);
+    if let Some(status) = source.get_error() {
+        return Err(status.clone());
+    }
+    let mut data = Vec::with_capacity(source.estimate_message_length());
+    data.resize(OPEN_HEADER_BYTES, 0);
+    put_request_head(&mut data, &head)?;
+    let (kind, source) = match source.put_inline(&mut data, shared.max_message_bytes) {
+        true => (OpenKind::CompleteRpc, None),
+        false => (OpenKind::StreamingRpc, Some(Box::new(source))),
+    };
+    Ok(EncodedRequest {
+        message: OpeningMessage::new(&shared.openings, kind, data),
+        source,
+        deadline,
+    })
+}
+
+pub fn compute_call_timeout(shared: &Shared, deadline: Option<Instant>) -> Duration {
+    deadline.map_or_else(
+        || shared.get_peer_timeout(),
+        |deadline| deadline - Instant::now(),
+    )
+}
+
+/// A server's answer to an opening call.
+pub enum Answer {
+    /// The response, or the status for its malformed head.
+    Response(RpcResult),
+    /// The response will follow on the stream.
+    Accepted(Stream),
+}
+
+/// Makes the opening call of an RPC.
+pub async fn open_rpc(
+    shared: Arc<Shared>,
+    endpoint: &Endpoint,
+    address: SocketAddr,
+    message: OpeningMessage,
+    deadline: Option<Instant>,
+) -> Result<Answer, StreamError> {
+    let is_complete = message.kind == OpenKind::CompleteRpc;
+    match make_opening_call(shared, endpoint, address.into(), message).await? {
+        Opened::Complete(data) => Ok(Answer::Response(decode_response(data, |data| {
+            CompleteBody::decode(data, Default::default())
+        }))),
+        Opened::Partial(data, Stream { sender, receiver }) if is_complete => {
+            sender.close_unused();
+            Ok(Answer::Response(decode_response(data, |data| {
+                Ok(StreamBody::create_response(&data, receiver, deadline, None))
+            })))
+        }
+        Opened::Partial(..) => Err(StreamError::Malformed),
+        Opened::Accepted(stream) => Ok(Answer::Accepted(stream)),
+    }
+}
+
+/// `create_body` gets what follows the head in `data`.
+fn decode_response(
+    mut data: Bytes,
+    create_body: impl FnOnce(Bytes) -> Result<Body, Status>,
+) -> RpcResult {
+    let head = take_response_head(&mut data)?;
+    let body = create_body(data)?;
+    Ok(head.map(|()| body))
+}
+
+/// The call's timeout is the RPC's deadline if it has one. Otherwise the server is unavailable.
+pub fn convert_call_error(error: StreamError, deadline: Option<Instant>) -> Status {
+    match (error, deadline) {
+        (StreamError::CallFailed(failure), Some(deadline))
+            if failure.reason == FailureReason::Timeout || Instant::now() >= deadline =>
+        {
+            create_status(Code::DeadlineExceeded, error)
+        }
+        _ => error.into(),
+    }
+}
+
+/// Sends the rest of the request, and returns when the response's head has arrived on `stream`.
+pub async fn continue_on_stream(
+    stream: Stream,
+    source: Option<Box<BodySource>>,
+    deadline: Option<Instant>,
+) -> RpcResult {
+    let Some(source) = source else {
+        return wait_for_head(stream, deadline).await?;
+    };
+    let Stream { sender, receiver } = stream;
+    let (handover, dropped_response) = oneshot::channel();
+    let upload_error = Arc::<OnceLock<Status>>::default();
+    let runtime = sender.get_link().shared.runtime.clone();
+    runtime.spawn(upload_request(
+        source,
+        sender,
+        deadline,
+        upload_error.clone(),
+        dropped_response,
+    ));
+    let upload = Upload {
+        error: upload_error.clone(),
+        handover,
+    };
+    (receive_head(receiver, deadline, Some(upload)).await)
+        .map_err(|error| upload_error.get().cloned().unwrap_or_else(|| error.into()))?
+}
+
+/// Returns the response to a complete request that has moved to `stream`.
+pub async fn wait_for_head(
+    stream: Stream,
+    deadline: Option<Instant>,
+) -> Result<RpcResult, StreamError> {
+    stream.sender.close_unused();
+    receive_head(stream.receiver, deadline, None).await
+}
+
+async fn receive_head(
+    mut receiver: StreamReceiver,
+    deadline: Option<Instant>,
+    upload: Option<Upload>,
+) -> Result<RpcResult, StreamError> {
+    receiver.set_max_message_bytes(MAX_HEAD_BYTES);
+    // Until the head has arrived, dropping this future or failing it cancels both directions.
+    let mut guard = AbortOnDrop(Some(receiver));
+    let receiver = guard.0.as_mut().expect("the guard is new");
+    let message = tokio::select! {
+        biased;
+        message = receiver.recv() => message.and_then(|head| head.ok_or(StreamError::Malformed)),
+        () = wait_for_deadline(deadline) => Err(StreamError::DeadlineExceeded),
+    };
+    let message = message.inspect_err(|&error| receiver.abort_stream(error))?;
+    Ok(decode_response(message, |_| {
+        let receiver = guard.0.take().expect("the guard is full");
+        Ok(StreamBody::create_response(&[], receiver, deadline, upload))
+    }))
+}
+
+struct AbortOnDrop(Option<StreamReceiver>);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        if let Some(receiver) = &mut self.0 {
+            receiver.abort_stream(StreamError::Cancelled);
+        }
+    }
+}
+
+/// Sends a request's body. As over HTTP/2, a client that drops the response does not interrupt it: the
+/// response is then discarded until the request has arrived, and cancelled afterwards.
+async fn upload_request(
+    mut source: Box<BodySource>,
+    mut sender: StreamSender,
+    deadline: Option<Instant>,
+    error: Arc<OnceLock<Status>>,
+    dropped_response: oneshot::Receiver<StreamReceiver>,
+) {
+    let upload = async {
+        source.send_data(&mut sender).await?;
+        if let Some(status) = source.get_error() {
+            _ = error.set(status.clone());
+            sender.abort_stream(StreamError::Cancelled);
+            return Ok(());
+        }
+        source.send_trailers(&mut sender);
+        sender.wait_for_outcome().await
+    };
+    let discard_response = async {
+        if let Ok(receiver) = dropped_response.await {
+            while let Ok(chunk) = poll_fn(|context| receiver.poll_chunk(context)).await
+                && chunk.kind != ChunkKind::End
+            {}
+        }
+        wait_for_deadline(None).await
+    };
+    tokio::select! {
+        _ = upload => {}
+        () = discard_response => {}
+        () = wait_for_deadline(deadline) => sender.abort_stream(StreamError::DeadlineExceeded),
+    }
+}
