@@ -35,6 +35,8 @@ VARIANTS = {
     "http2-4-connections": "--http2 4",
     "http2-tuned": "--http2 2 --window-bytes 131072",
     "proxies": "--http2 1",
+    # Both sides' generated code on the client's core: the limit of any transport.
+    "no-transport": "--no-transport",
 }
 
 
@@ -46,11 +48,11 @@ class Case:
 
 
 CASES = {
-    "unary-400": Case("unary 400 256", ("tframe", "http2", "http2-4-connections")),
+    "unary-400": Case("unary 400 256", ("tframe", "http2", "http2-4-connections", "no-transport")),
     "unary-1m": Case("unary 1000000 8", ("tframe", "http2", "http2-4-connections")),
-    "paced": Case("paced 1000", ("tframe", "http2", "proxies")),
+    "paced": Case("paced 1000", ("tframe", "http2", "proxies", "no-transport")),
     "idle-100k": Case("--idle-streams 100000 paced 1000", ("tframe",)),
-    "get-1m": Case("get 1000000", ("tframe", "http2", "proxies")),
+    "get-1m": Case("get 1000000", ("tframe", "http2", "proxies", "no-transport")),
     "put-1m": Case("put 1000000"),
     "get-1k": Case("get 1000"),
     **{

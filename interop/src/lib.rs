@@ -24,7 +24,7 @@ pub mod proto {
 /// Replaces tonic's default limit of 4 MiB.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
-/// The channel of tonic or of tframe-tonic.
+/// The channel of tonic or of tframe-tonic, or the services themselves.
 pub trait AnyChannel:
     GrpcService<Body, ResponseBody = Body, Error: Into<StdError> + Send, Future: Send>
     + Clone
@@ -36,6 +36,7 @@ pub trait AnyChannel:
 
 impl AnyChannel for tonic::transport::Channel {}
 impl AnyChannel for tframe_tonic::Channel {}
+impl AnyChannel for Routes {}
 
 /// Returns the test service, Arrow Flight, health and reflection.
 pub fn create_routes() -> Routes {

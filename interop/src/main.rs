@@ -25,6 +25,9 @@ struct Arguments {
     /// Use HTTP/2 instead of tframe, as a client with this many connections
     #[arg(long, value_name = "CONNECTIONS")]
     http2: Option<usize>,
+    /// Call the services in this process, which shows what tonic and the load cost without a transport
+    #[arg(long, conflicts_with_all = ["http2", "replicas"])]
+    no_transport: bool,
     /// The HTTP/2 client's stream and connection windows
     #[arg(long, requires = "http2")]
     window_bytes: Option<u32>,
@@ -141,6 +144,7 @@ async fn main() -> Result<()> {
         address,
         replicas,
         http2,
+        no_transport,
         window_bytes,
         command,
     } = Arguments::parse();
@@ -170,6 +174,7 @@ async fn main() -> Result<()> {
                 .serve_with_incoming(incoming)
                 .await?)
         }
+        (command, None) if no_transport => run_client(&[create_routes()], None, command).await,
         (command, None) if !replicas.is_empty() => {
             let transport = Transport::new(Endpoint::bind_client(address, &Config::default())?);
             let replicas = ReplicaSet::new(

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tframe::{Call, Destination, Endpoint, Receipt, Received, Reply, SendError};
@@ -144,7 +145,12 @@ pub async fn make_opening_call(
         key,
         call: None,
     });
-    let call = (endpoint.call_when_ready(destination, &data)).await;
+    // Only the rare wait is part of this future, whose size every RPC pays for.
+    let start_call = || endpoint.call_when_ready(destination, &data);
+    let call = match start_call().now_or_never() {
+        Some(call) => call,
+        None => Box::pin(start_call()).await,
+    };
     opening.call = Some(call.map_err(|error| StreamError::CallFailed(error.into()))?);
     opening.wait_for_answer().await
 }

@@ -4,13 +4,15 @@ use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BufMut, Bytes};
+use futures_util::FutureExt;
 use http::HeaderMap;
 use http_body::{Body as _, Frame};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
+use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tonic::body::Body;
 use tonic::{Code, Status};
@@ -68,10 +70,16 @@ impl BodySource {
         Poll::Ready(())
     }
 
-    /// Reads the frames that are ready, while `needs_more` holds.
+    /// Reads the frames that are ready, while `needs_more` holds. tonic's unary body is pending once its task
+    /// has used up tokio's cooperative budget, which must not turn the RPC into a stream.
     fn read_ready_frames(&mut self, needs_more: impl Fn(&Self) -> bool) {
-        let mut context = Context::from_waker(Waker::noop());
-        while self.end.is_none() && needs_more(self) && self.poll_body(&mut context).is_ready() {}
+        let read_frames = poll_fn(|context| {
+            while self.end.is_none() && needs_more(self) {
+                ready!(self.poll_body(context));
+            }
+            Poll::Ready(())
+        });
+        unconstrained(read_frames).now_or_never();
     }
 
     /// Reads what is ready as long as the body may be that of a unary RPC which fits `max_bytes`.

@@ -6,11 +6,10 @@
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytes::Buf;
 use rustc_hash::FxBuildHasher;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::body::{BodySource, COALESCING_BYTES};
+use super::body::COALESCING_BYTES;
 
 const SLOT_COUNT: usize = 64;
 
@@ -39,19 +38,27 @@ impl EncodingQueue {
         }
     }
 
-    /// Runs [`BodySource::read_ahead`]. For a long method, it first lets the runtime's other tasks run.
-    pub async fn read_ahead(&self, method: MethodHash, source: &mut BodySource, max_bytes: usize) {
-        let slot = &self.long_methods[method.0 as usize % SLOT_COUNT];
-        let was_long = slot.load(Ordering::Relaxed) == method.0;
-        let mut _turn = None;
-        if was_long {
-            _turn = self.turns.acquire().await.ok();
-            tokio::task::yield_now().await;
-        }
-        source.read_ahead(max_bytes);
-        let is_long = source.remaining() >= COALESCING_BYTES;
-        if is_long != was_long {
-            slot.store(if is_long { method.0 } else { 0 }, Ordering::Relaxed);
+    fn get_slot(&self, method: MethodHash) -> &AtomicU64 {
+        &self.long_methods[method.0 as usize % SLOT_COUNT]
+    }
+
+    /// Returns whether the response of `method` should be encoded in a turn.
+    pub fn is_long(&self, method: MethodHash) -> bool {
+        self.get_slot(method).load(Ordering::Relaxed) == method.0
+    }
+
+    /// Lets the runtime's other tasks run first. The turn ends when the result is dropped.
+    pub async fn wait_for_turn(&self) -> Option<SemaphorePermit<'_>> {
+        let turn = self.turns.acquire().await.ok();
+        tokio::task::yield_now().await;
+        turn
+    }
+
+    /// Records how much of a response was encoded before its reply.
+    pub fn record_length(&self, method: MethodHash, length: usize) {
+        let is_long = length >= COALESCING_BYTES;
+        if is_long != self.is_long(method) {
+            (self.get_slot(method)).store(if is_long { method.0 } else { 0 }, Ordering::Relaxed);
         }
     }
 }

@@ -1,13 +1,16 @@
 //! The server's side of an RPC.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::{Pin, pin};
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures_util::future::{FutureExt, poll_immediate};
+use bytes::{Buf, Bytes};
+use futures_util::future::{BoxFuture, FutureExt};
 use http::{Request, Response};
 use parking_lot::Mutex;
-use tframe::SendError;
+use tframe::{SHORT_MESSAGE_BYTES, SendError};
+use tokio::runtime::RuntimeFlavor;
+use tokio::task::coop::has_budget_remaining;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tonic::body::Body;
@@ -30,8 +33,10 @@ const MAX_CALL_DURATION: Duration = Duration::from_millis(100);
 const ACCEPTED_REPLY: Bytes = Bytes::from_static(&[ReplyKind::Accepted as u8]);
 
 impl Transport {
-    /// Serves RPCs from now on, each in its own task. The future is like
-    /// [`wait_until_closed`](Self::wait_until_closed). Dropping it refuses further RPCs.
+    /// Serves RPCs from now on. The future is like [`wait_until_closed`](Self::wait_until_closed). Dropping it
+    /// refuses further RPCs.
+    ///
+    /// Each RPC has its own task. On a current-thread runtime, it may get that only when it first waits.
     ///
     /// `service` is a generated server, a `tonic::service::Routes` of several, or either inside tower layers.
     /// Requests have the extensions `TcpConnectInfo`, for `remote_addr`, and `Arc<tframe::PeerIdentity>`.
@@ -49,18 +54,32 @@ impl Transport {
     {
         // The lock spares the service the bound `Sync`.
         let service = Mutex::new(service);
+        let has_one_thread = self.shared.runtime.runtime_flavor() == RuntimeFlavor::CurrentThread;
         self.register_handler(Protocol::Grpc, move |incoming| {
             let service = service.lock().clone();
-            match incoming.kind {
-                OpenKind::CompleteRpc => spawn_task(handle_complete_request(incoming, service)),
-                _ => spawn_task(handle_streaming_request(incoming, service)),
+            if incoming.kind != OpenKind::CompleteRpc {
+                tokio::spawn(handle_streaming_request(incoming, service).boxed());
+            } else if has_one_thread && has_budget_remaining() {
+                // No other thread could run a task, and most RPCs end without one. A panic that
+                // `ServiceCall` does not catch, as in a destructor, fails only its call.
+                let begin = AssertUnwindSafe(|| begin_complete_request(incoming, service));
+                if let Ok(Some(rest)) = catch_unwind(begin) {
+                    tokio::spawn(rest);
+                }
+            } else {
+                tokio::spawn(async { finish_rpc(begin_complete_request(incoming, service)).await });
             }
         })
     }
 }
 
-fn spawn_task(task: impl Future<Output = ()> + Send + 'static) {
-    tokio::spawn(Box::pin(task));
+/// What remains of an RPC after the steps that need no wait. The common case has nothing, and so allocates no future.
+type Continuation = Option<BoxFuture<'static, ()>>;
+
+async fn finish_rpc(continuation: Continuation) {
+    if let Some(future) = continuation {
+        future.await;
+    }
 }
 
 /// Removes the request's head from its data. Returns a request without a body, and its deadline.
@@ -100,53 +119,76 @@ where
     answer_on_stream(sender, response, deadline).await;
 }
 
-/// Replies with the response, or moves the RPC to a stream if that is late or long. The rare steps are
-/// boxed, because every RPC pays for the size of this future.
-async fn handle_complete_request<S>(mut incoming: Incoming, service: S)
+/// Calls the service, and replies at once if it has a short response.
+fn begin_complete_request<S>(mut incoming: Incoming, service: S) -> Continuation
 where
-    S: Service<Request<Body>>,
-    ServiceCall<S>: Future<Output = ServiceResult>,
+    S: Service<Request<Body>> + 'static,
+    ServiceCall<S>: Future<Output = ServiceResult> + Send,
 {
-    let (method, deadline);
-    let mut response = pin!(match decode_complete_request(&mut incoming) {
-        Ok((request, request_deadline)) => {
-            (method, deadline) = (MethodHash::new(request.uri().path()), request_deadline);
-            ServiceCall::Waiting(service, Some(request))
-        }
-        Err(status) => return Box::pin(send_status(&incoming, status)).await,
-    });
-    let mut reply = Vec::with_capacity(tframe::SHORT_MESSAGE_BYTES);
-    reply.push(ReplyKind::Complete as u8);
-    let mut encode_head = |result: ServiceResult| {
-        result.map(|response| BodySource::new(put_response(&mut reply, response)))
+    let (request, deadline) = match decode_complete_request(&mut incoming) {
+        Ok(parts) => parts,
+        Err(status) => return Some(async move { send_status(&incoming, status).await }.boxed()),
     };
-    let result = match poll_immediate(response.as_mut().map(&mut encode_head)).await {
-        Some(result) => result,
-        None => match Box::pin(wait_for_response(&incoming, response.as_mut())).await {
-            Some(Ok(result)) => encode_head(result),
-            Some(Err(stream)) => {
-                return Box::pin(answer_late(incoming, stream, response, deadline)).await;
-            }
-            None => return,
-        },
-    };
-    let mut source = match result {
-        Ok(source) => source,
-        Err(error) => return Box::pin(send_error(&incoming, error)).await,
-    };
-    let max_bytes = incoming.shared.max_message_bytes;
-    (incoming
-        .shared
-        .encodings
-        .read_ahead(method, &mut source, max_bytes))
-    .await;
-    if source.put_inline(&mut reply, max_bytes) {
-        drop(source);
-        incoming.send_reply(reply.into()).await;
-    } else {
-        reply[0] = ReplyKind::Partial as u8;
-        Box::pin(continue_response(incoming, reply.into(), source, deadline)).await;
+    let method = MethodHash::new(request.uri().path());
+    let mut response = Box::pin(ServiceCall::Waiting(service, Some(request)));
+    if let Some(result) = response.as_mut().now_or_never() {
+        return begin_response(incoming, result, method, deadline);
     }
+    Some(Box::pin(async move {
+        match wait_for_response(&incoming, response.as_mut()).await {
+            Some(Ok(result)) => {
+                finish_rpc(begin_response(incoming, result, method, deadline)).await
+            }
+            Some(Err(stream)) => {
+                answer_late(incoming, stream, response.as_mut(), deadline)
+                    .boxed()
+                    .await
+            }
+            None => {}
+        }
+    }))
+}
+
+fn begin_response(
+    incoming: Incoming,
+    result: ServiceResult,
+    method: MethodHash,
+    deadline: Option<Instant>,
+) -> Continuation {
+    match result {
+        Err(error) => Some(async move { send_error(&incoming, error).await }.boxed()),
+        Ok(response) if incoming.shared.encodings.is_long(method) => Some(Box::pin(async move {
+            let shared = incoming.shared.clone();
+            let turn = shared.encodings.wait_for_turn().await;
+            let continuation = encode_response(incoming, response, method, deadline);
+            drop(turn);
+            finish_rpc(continuation).await;
+        })),
+        Ok(response) => encode_response(incoming, response, method, deadline),
+    }
+}
+
+/// Replies with the response, or moves the RPC to a stream if that is incomplete or long.
+fn encode_response(
+    incoming: Incoming,
+    response: Response<Body>,
+    method: MethodHash,
+    deadline: Option<Instant>,
+) -> Continuation {
+    let shared = &incoming.shared;
+    let mut reply = Vec::with_capacity(SHORT_MESSAGE_BYTES);
+    reply.push(ReplyKind::Complete as u8);
+    let mut source = BodySource::new(put_response(&mut reply, response));
+    source.read_ahead(shared.max_message_bytes);
+    shared.encodings.record_length(method, source.remaining());
+    if !source.put_inline(&mut reply, shared.max_message_bytes) {
+        reply[0] = ReplyKind::Partial as u8;
+        return Some(continue_response(incoming, reply.into(), source, deadline).boxed());
+    }
+    // The endpoint copies a short reply in any case, and a long one unless it is `Bytes`.
+    let is_sent = reply.len() <= SHORT_MESSAGE_BYTES
+        && shared.endpoint.reply(&incoming.request, &reply[..]).is_ok();
+    (!is_sent).then(|| async move { drop(incoming.send_reply(reply.into()).await) }.boxed())
 }
 
 fn decode_complete_request(

@@ -1,5 +1,6 @@
 use std::convert::Infallible;
 use std::future::pending;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,8 @@ use tframe_tonic::{Channel, is_undelivered};
 use tokio::sync::{mpsc, oneshot};
 use tonic::body::Body;
 use tonic::{Code, Status};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_client::HealthClient;
 use tower::{ServiceExt, service_fn};
 
 use crate::{Pair, create_data, limit_duration, wait_until};
@@ -79,14 +82,69 @@ async fn unary_rpc_is_one_call() {
         )
         .await;
     }
+    check_sent_counts(&pair, lengths.len());
+}
+
+fn check_sent_counts(pair: &Pair, expected_count: usize) {
     for transport in [&pair.client, &pair.server] {
         let counters = &transport.get_endpoint().get_status().engines;
         let sent_count: u64 = counters
             .iter()
             .map(|engine| engine.counters["messages_accepted"])
             .sum();
-        assert_eq!(sent_count, lengths.len() as u64);
+        assert_eq!(sent_count, expected_count as u64);
     }
+}
+
+#[tokio::test]
+async fn burst_of_unary_rpcs_beyond_the_cooperative_budget_takes_one_call_each() {
+    const RPC_COUNT: usize = 300;
+    let pair = Pair::new();
+    let (_reporter, service) = tonic_health::server::health_reporter();
+    tokio::spawn(pair.server.serve(service));
+    let mut client = HealthClient::new(create_channel(&pair));
+    client.check(HealthCheckRequest::default()).await.unwrap();
+    // Unlike `join_all` of this many, one poll of this future polls every RPC.
+    let mut rpcs = Vec::from_iter((1..RPC_COUNT).map(|_| {
+        let mut client = client.clone();
+        async move { client.check(HealthCheckRequest::default()).await.unwrap() }.boxed()
+    }));
+    limit_duration(std::future::poll_fn(|context| {
+        rpcs.retain_mut(|rpc| rpc.poll_unpin(context).is_pending());
+        if rpcs.is_empty() {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
+        }
+    }))
+    .await;
+    check_sent_counts(&pair, RPC_COUNT);
+}
+
+#[tokio::test]
+async fn panic_in_the_destructor_of_a_response_fails_no_other_rpc() {
+    #[derive(Clone)]
+    struct PanicOnDrop;
+    impl Drop for PanicOnDrop {
+        fn drop(&mut self) {
+            panic!("expected by the test");
+        }
+    }
+    let pair = Pair::new();
+    tokio::spawn(
+        pair.server
+            .serve(service_fn(async |request: Request<Body>| {
+                let has_panic = request.uri().path() == "/panic";
+                let mut response = echo_body(request).await?;
+                if has_panic {
+                    response.extensions_mut().insert(PanicOnDrop);
+                }
+                Ok::<_, Infallible>(response)
+            })),
+    );
+    let rpc = create_channel(&pair).oneshot(Request::post("/panic").body(Body::empty()).unwrap());
+    assert!(!is_undelivered(&limit_duration(rpc).await.unwrap_err()));
+    check_unary_echo(&pair, "next".into()).await;
 }
 
 #[tokio::test]
