@@ -1,0 +1,113 @@
+# Journal
+
+One file per design decision: the problem, each option with its numbers, and what failed. Entries describe the code of
+their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per bug, fixed or open, and
+[docs/known-issues.md](../docs/known-issues.md) lists the open ones.
+
+## State and results
+
+- [What remains](remaining-work.md)
+- [The full rate after stable ownership, the buffer reserve and the backlog rule](full-rate-results.md)
+- [Results of the history check](history-check-results.md)
+- [Stalls and refusals in the history check](history-check-stalls.md)
+- [Fleet runs](fleet-runs.md)
+- [Figures of the release 571d58f](release-figures.md)
+- [The baseline commit](baseline.md)
+- [What the fixes cost](cost-of-fixes.md)
+
+## Wire format and layers
+
+- [Wire format: records instead of checksummed frames](wire-format.md)
+- [Protocol version 4](protocol-version-4.md)
+- [Layers of the protocol core](layers.md)
+- [Review of the core's layers](layering-review.md)
+- [Sessions, leases and engines](sessions-and-engines.md)
+- [Extra subflows](subflows.md)
+
+## Delivery and calls
+
+- [Replies are confirmed when the caller's host holds them](replies-confirmed-on-arrival.md)
+- [Cancelling the requests of a dead caller](dead-callers.md)
+- [One ordering rule for cancellations](cancellation-order.md)
+- [Deadlines and overload](overload.md)
+- [Promises on load that were narrowed](promise-limits-load.md)
+- [`pipe`: delivery to a reader that may block](pipe-output.md)
+
+## Identity and security
+
+- [Identity](identity.md)
+- [Fail-stop fencing](fail-stop-fencing.md)
+- [Address claims](address-claims.md)
+- [Promises on recovery, addresses and names that were narrowed](promise-limits-identity.md)
+- [Sealed records and segments](sealed-records.md)
+- [Credentials and the TLS exchange](tls-exchange.md)
+
+## Connections
+
+- [Letting the kernel open connections](kernel-handshake.md)
+- [When to redial, from which port, and when to fall back](dial-policy.md)
+- [Firewall entries at a cold start](cold-start.md)
+- [Telling a slow peer from a broken connection](silent-connections.md)
+- [Slow peers and input backlogs](slow-peers.md)
+- [A reconnect every 15 ms on a lossy link](reconnect-storms.md)
+- [Keeping a flow's next hops as kernel TCP does](next-hops.md)
+- [Fallback against plain kernel TCP](fallback-speed.md)
+
+## Congestion and loss
+
+- [Congestion control](congestion-control.md)
+- [Measuring capacity](capacity-measurement.md)
+- [Latency in a steady state](steady-state-latency.md)
+- [Refusals when a full load starts, and the controller's trade-off](start-up-backlog.md)
+- [Loss recovery](loss-recovery.md)
+- [Round trips of milliseconds](fleet-tuning.md)
+
+## Engines
+
+- [What does a call cost the host?](host-cost.md)
+- [From 1.3 to 2 million calls a second](short-message-path.md)
+- [The engine's work per message](fast-path.md)
+- [Keeping a peer on its engine](stable-ownership.md)
+- [Bounding the work for long messages](bounded-long-work.md)
+- [Ownership of records, devices and queues](buffer-ownership.md)
+- [Reusing reassembly buffers](reassembly-buffers.md)
+
+## Devices
+
+- [The kernel packet path](kernel-packet-path.md)
+- [Zero-copy AF_XDP and the guest tests](xdp-and-guests.md)
+- [The DPDK device](dpdk-device.md)
+- [The ring device](ring-device.md)
+- [The first deployment](deployment.md)
+
+## Library, daemon and services
+
+- [Driving an engine: waiting, clocks and leases](library-polling.md)
+- [The hand-off between application threads and engine threads](library-hand-off.md)
+- [Running an `Endpoint`'s engine on the thread that waits](direct-endpoint.md)
+- [Why a short process lives 200 ms](process-lifetime.md)
+- [The daemon](daemon.md)
+- [gRPC and streams over messages](grpc-streams.md)
+- [ReplicaSet](replica-set.md)
+
+## Measuring
+
+- [Making a wall-clock benchmark trustworthy](bench-method.md)
+- [How strong are the baselines?](baselines.md)
+- [The rig: one host against many peer engines](rig.md)
+- [The emulator as a vhost-user back end](vhost-emulator.md)
+- [Dividing the wall-clock emulator among threads](emulator-threads.md)
+- [The virtual-time driver](simulator.md)
+- [Speed of the network models](network-model-speed.md)
+- [Measuring victims and bystanders](failure-scenario.md)
+- [Fleet mode](fleet-mode.md)
+
+## Checking
+
+- [The outside checker](outside-checker.md)
+- [Seeded fault schedules](fault-simulation.md)
+- [Identity and reconnection in the fault simulator](identity-faults.md)
+- [Traffic patterns in the fault simulator](traffic-patterns.md)
+- [Checking the models against the kernel](kernel-oracle.md)
+- [Fuzzing](fuzzing.md)
+- [Conflicts between documents](document-conflicts.md)
