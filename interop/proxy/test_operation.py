@@ -10,6 +10,7 @@ import grpc
 import pytest
 from conftest import TFRAME, TIMEOUT_SECONDS, Proxy, Testbed, allocate_address, wait_until
 from grpcio_service import Duplex, get_failure, messages, services
+from tframe_checker.certificates import Authority
 
 UNAVAILABLE = grpc.StatusCode.UNAVAILABLE
 SUPERSEDED_EXIT_STATUS = 77
@@ -71,6 +72,28 @@ def test_authority_selects_nothing_and_identity_comes_from_the_proxy(testbed: Te
         ("tframe-peer-address", proxy.address),
         ("tframe-peer-name-bin", name.encode()),
     ]
+
+
+def test_backend_sees_only_a_principal_that_a_certificate_proves(testbed: Testbed, tmp_path: Path) -> None:
+    authority, backend = Authority(tmp_path / "root"), allocate_address()
+    service, _ = testbed.start_grpcio_server(backend)
+
+    def write_config(stem: str, settings: str = "") -> tuple[str, str]:
+        path = tmp_path / f"{stem}.toml"
+        path.write_text(authority.issue_certificate(stem, f"spiffe://example.org/{stem}") + settings)
+        return "--config", str(path)
+
+    def list_principals(target: Proxy, *options: str) -> list[str | bytes]:
+        proxy = testbed.start_proxy("--listen", "127.0.0.1:0", "--to", target.address, *options)
+        testbed.create_stub(proxy).EmptyCall(messages.Empty(), metadata=[("tframe-peer-principal", "forged")])
+        return [value for key, value in service.request_metadata if key == "tframe-peer-principal"]
+
+    strict = testbed.start_proxy("--backend", backend, *write_config("strict"))
+    permissive = testbed.start_proxy("--backend", backend, *write_config("permissive", 'tls.mode = "permissive"'))
+    assert list_principals(strict, *write_config("client")) == ["spiffe://example.org/client"]
+    assert list_principals(permissive) == []
+    code, text = get_failure(lambda: list_principals(strict))
+    assert (code, "unauthenticated" in text) == (UNAVAILABLE, True)
 
 
 def test_request_that_is_not_grpc_does_not_reach_the_backend(testbed: Testbed) -> None:

@@ -59,5 +59,8 @@ fn example_runs_and_equals_the_start_of_the_library_page() {
     let (_, program) = include_str!("echo.rs").split_once("\n\n").unwrap();
     let (program, _) = program.split_once("\n#[test]").unwrap();
     let page = std::fs::read_to_string("../../docs/library.md").unwrap();
-    assert!(page.contains(program), "docs/library.md has another program");
+    assert!(
+        page.contains(program),
+        "docs/library.md has another program"
+    );
 }

@@ -39,7 +39,8 @@ impl Transport {
     /// Each RPC has its own task. On a current-thread runtime, it may get that only when it first waits.
     ///
     /// `service` is a generated server, a `tonic::service::Routes` of several, or either inside tower layers.
-    /// Requests have the extensions `TcpConnectInfo`, for `remote_addr`, and `Arc<tframe::PeerIdentity>`.
+    /// Requests have the extensions `TcpConnectInfo`, for `remote_addr`, and `Arc<tframe::PeerIdentity>`,
+    /// which with TLS has the client's `principal`.
     ///
     /// # Panics
     ///

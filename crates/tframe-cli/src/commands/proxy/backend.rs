@@ -103,6 +103,11 @@ impl Backend {
             let address =
                 HeaderValue::try_from(peer.address.to_string()).expect("an address is ASCII");
             head.headers.insert("tframe-peer-address", address);
+            if let Some(principal) = &peer.principal {
+                let principal =
+                    HeaderValue::try_from(principal).expect("a principal is printable ASCII");
+                head.headers.insert("tframe-peer-principal", principal);
+            }
             let mut metadata = MetadataMap::from_headers(head.headers);
             metadata.insert_bin(
                 "tframe-peer-name-bin",
