@@ -89,7 +89,9 @@ def test_backend_sees_only_a_principal_that_a_certificate_proves(testbed: Testbe
         return [value for key, value in service.request_metadata if key == "tframe-peer-principal"]
 
     strict = testbed.start_proxy("--backend", backend, *write_config("strict"))
-    permissive = testbed.start_proxy("--backend", backend, *write_config("permissive", 'tls.mode = "permissive"'))
+    permissive = testbed.start_proxy(
+        "--backend", backend, *write_config("permissive", 'tls.mode = "permissive"')
+    )
     assert list_principals(strict, *write_config("client")) == ["spiffe://example.org/client"]
     assert list_principals(permissive) == []
     code, text = get_failure(lambda: list_principals(strict))
