@@ -59,9 +59,9 @@ def measure_run(fault: str, options: argparse.Namespace) -> str:
                 replica.wait()
                 start_replica(index)
         elif fault == "cut-off":
-            subprocess.run("ip link set port1 nomaster".split(), check=True)
+            subprocess.run(["ip", "link", "set", "port1", "nomaster"], check=True)
             time.sleep(FAULT_SECONDS)
-            subprocess.run("ip link set port1 master bridge0".split(), check=True)
+            subprocess.run(["ip", "link", "set", "port1", "master", "bridge0"], check=True)
         # A failed RPC ends the client without a result.
         result = json.loads(read_line(client))
     extra_percent = 100 * (result["sent_messages"] / result["calls"] - 1)

@@ -7,7 +7,7 @@ retries and hedges.
 | --- | --- | --- |
 | Balancing | Two random choices by peak latency and open calls | `tower::balance`: it cannot exclude the replicas that a call has tried, and sharing it needs a `Buffer` task |
 | Budgets | `tower::retry::budget`, one for retries and one for hedges | One for both: a slow replica would use up the retries of a dead one |
-| Names | The system resolver, on a thread | `hickory-resolver`: it needs an async runtime, and ignores the host's name service switch |
+| Names | The system resolver, on a thread, or any `tower::discover::Discover` | `hickory-resolver`: it needs an async runtime, and ignores the host's name service switch |
 | Health | The outcomes of calls | Probes: a fail-fast call to a replica that is down or draining fails at once, as undelivered |
 
 A hedge hides how slow a replica is, because the slower attempt is dropped. In a first run a paused replica therefore looked no
@@ -26,3 +26,43 @@ These are single runs of 5,000 queries at 1,000 per second, in the `dev` profile
 
 No idempotent query failed, and at most 0.06% more calls were made. Each of the four worst other cases failed one query.
 The machine's load was about half that of the first run, so the difference is not the backoff's alone.
+
+## tower's balancer and hickory, measured
+
+`Hedge<Buffer<Balance<PeakEwma>>>` of tower 0.5 ran in tokio's virtual time, with three services of 1 ms, one of them paused for 2 s,
+and a hedge at the 99th percentile without a budget. Its worst query took the whole 2 s. It exceeded 15 ms in 13 of 20 runs at 1,000
+queries/s, and in 20 of 20 at 10,000. The hedge passes through the same balancer, which can choose the paused service again.
+
+hickory-resolver 0.26 with its default features would add 52 crates to the library's 84, and its source does not read
+`nsswitch.conf`. It would give TTLs and SRV records. A program that needs those passes its lookups to `follow_addresses`.
+
+## tonic and the proxy
+
+They had a rotating channel of their own, without load feedback, budget or hedge. It is deleted.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| When does an attempt end? | With the opening call's reply, so after 100 ms at most. For an idempotent RPC with a complete request, with the response's head | Always with the head: one long poll would make its replica look silent for as long as it lasts |
+| A replica that answers `UNAVAILABLE` | A failure of that replica | A success: it would be the fastest, and attract the load |
+| A proxy without its backend | It refuses in `poll_ready`, so the RPC is undelivered and moves on | A status, which is indistinguishable from the backend's own. Polling `grpc.health.v1`: many backends lack it, and it is late by its interval |
+| The hedge delay | From idempotent attempts only | From all: slow writes would delay the hedges of reads |
+
+**All replicas refuse.** `rolling_restarts_fail_no_rpc` had failed once. The order behind it: the client's last dial of B is refused, B restarts,
+and A drains before the next background dial, which is up to 400 ms later. Both fail-fast attempts then fail although B is ready. The plain
+`ReplicaSet` had the same defect. `rpc_reaches_a_restarted_replica_that_is_known_to_be_down_while_the_other_drains` forces that order.
+
+| Option | Verdict |
+| --- | --- |
+| A second round of attempts that wait, as the rotating channel had | It stays with a replica that is cut off until the call's timeout, and a shorter timeout would also cut the handler short |
+| Repeat the fail-fast round with a backoff | It waits for the background dial, and a closed port no longer fails at once |
+| **Probe the unreachable replicas together, and try the first that answers** | Chosen. A probe dials at once, waits for a starting replica, and fails at a closed port. Only a silent one needs the limit of 2 s |
+
+The first version left the losing probes open, and the client's exit then waited 2 s for them.
+
+**A failure is not a latency.** A failure first counted as ten hedge delays, about 50 ms. In the model-written history check, 0.5% of the
+replies took up to 300 ms, and the live replicas then looked worse than the dead: one dead replica of four got 25 to 30% of the attempts, and
+with two or three down the retry budget ran out, so 1,269 of 293,000 calls failed beside a healthy replica. A failed replica is now excluded
+until a trial succeeds. Any success ends an exclusion, so a busy replica with rare failures is back within one round trip.
+
+**What remains.** A fail-fast attempt that has been transmitted fails as `Unknown` after an outage of about 1 s, although waiting might
+have completed it. The engine has no mode that fails only what is certainly undelivered. A set of one replica therefore does not use fail-fast.
