@@ -268,6 +268,12 @@ impl Producer {
             && threshold.swap(0, Ordering::Relaxed) != 0
     }
 
+    /// Returns how many bytes have been pushed.
+    #[inline]
+    pub fn get_position(&self) -> u64 {
+        self.position
+    }
+
     /// Returns how many bytes the consumer has released.
     #[inline]
     pub fn read_consumer_position(&mut self) -> u64 {
@@ -285,6 +291,18 @@ impl Producer {
     #[inline]
     pub fn is_empty(&mut self) -> bool {
         self.read_consumer_position() == self.position
+    }
+}
+
+/// Shows whether a queue has entries, to a thread that has neither end.
+pub struct Watcher(QueueMemory);
+
+impl Watcher {
+    /// Returns whether a published entry has not been released. It is a hint, and orders no memory.
+    #[inline(always)]
+    pub fn has_entries(&self) -> bool {
+        let load_word = |offset| self.0.get_word(offset).load(Ordering::Relaxed);
+        load_word(WRITE_POSITION_OFFSET) != load_word(READ_POSITION_OFFSET)
     }
 }
 
@@ -318,6 +336,17 @@ impl Consumer {
         }
     }
 
+    /// Returns how many bytes have been popped.
+    #[inline]
+    pub fn get_position(&self) -> u64 {
+        self.position
+    }
+
+    /// Returns a view of the queue for threads that share this end under a lock.
+    pub fn create_watcher(&self) -> Watcher {
+        Watcher(QueueMemory(Arc::clone(&self.memory.0)))
+    }
+
     /// Makes the published entries available to [`pop`](Self::pop), and returns whether there are any.
     #[inline(always)]
     pub fn poll_entries(&mut self) -> bool {
@@ -325,6 +354,12 @@ impl Consumer {
             .memory
             .get_word(WRITE_POSITION_OFFSET)
             .load(Ordering::Acquire);
+        self.write_position != self.position
+    }
+
+    /// Returns whether the last poll has made entries available that have not been popped.
+    #[inline(always)]
+    pub fn has_available_entries(&self) -> bool {
         self.write_position != self.position
     }
 

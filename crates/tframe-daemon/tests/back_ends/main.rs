@@ -618,10 +618,16 @@ fn periodic_attached_poller_gets_a_long_message_in_few_polls() {
     let back_end = BackEnd::start_daemon();
     let (sender, mut receiver) = back_end.connect_to_poller();
     let _call = (sender.call(receiver.get_info().address, &vec![7; 4_000_000][..])).unwrap();
-    // At one batch per poll, the copy takes 41 polls.
+    let deadline = Instant::now() + TIMEOUT;
+    // At one batch per poll, the copy takes 41 polls. A poll counts only if the daemon has written since the last.
     let has_message = (0..40).any(|_| {
-        sleep(Duration::from_millis(30));
-        receiver.poll();
+        loop {
+            sleep(Duration::from_millis(30));
+            if receiver.poll() {
+                break;
+            }
+            assert!(Instant::now() < deadline, "the daemon has stopped copying");
+        }
         std::iter::from_fn(|| receiver.poll_event()).any(|event| matches!(event, Event::Message(_)))
     });
     assert!(has_message, "the message has not reached the client");

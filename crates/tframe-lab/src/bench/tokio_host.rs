@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::net::SocketAddr;
+use std::ops::Deref;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -53,6 +54,24 @@ struct Service {
     is_stopping: AtomicBool,
 }
 
+/// A reference to the service with a count of its own, so that the threads' tasks share no cache line.
+#[derive(Clone)]
+struct ServiceHandle(Arc<CachePadded<Arc<Service>>>);
+
+impl ServiceHandle {
+    fn new(service: &Arc<Service>) -> Self {
+        Self(Arc::new(service.clone().into()))
+    }
+}
+
+impl Deref for ServiceHandle {
+    type Target = Service;
+
+    fn deref(&self) -> &Service {
+        &self.0
+    }
+}
+
 impl Service {
     fn lock_records(&self, worker: usize) -> MutexGuard<'_, Records> {
         self.records[worker].lock().expect("no holder panics")
@@ -61,9 +80,11 @@ impl Service {
     fn read_run_time(&self) -> Option<u64> {
         get_time().checked_sub(*self.origin_ns.get()?)
     }
+}
 
+impl ServiceHandle {
     async fn follow_schedule(
-        self: Arc<Self>,
+        self,
         mut schedule: ScheduleShare,
         mut stall: Option<(u64, Duration)>,
     ) {
@@ -78,7 +99,7 @@ impl Service {
         self.active_schedules.fetch_sub(1, Ordering::Relaxed);
     }
 
-    fn send_message(self: &Arc<Self>, now_ns: u64, arrival: &Arrival) {
+    fn send_message(&self, now_ns: u64, arrival: &Arrival) {
         let Records {
             application,
             send_lateness,
@@ -115,7 +136,7 @@ impl Service {
         self.lock_records(WORKER.get()).application.record_failure();
     }
 
-    async fn serve_messages(self: Arc<Self>) {
+    async fn serve_messages(self) {
         while let Some(message) = self.endpoint.recv().await {
             let source = message.from.name.parse().unwrap_or(u32::MAX);
             let role = if message.is_request() {
@@ -144,7 +165,7 @@ impl Service {
 
     /// Records a message. For a request, it calls `send_reply` with the time and the reply's length.
     fn receive_message(
-        self: &Arc<Self>,
+        &self,
         source: u32,
         role: Role,
         data: Bytes,
@@ -171,7 +192,9 @@ impl Service {
             });
         }
     }
+}
 
+impl Service {
     fn count_messages(&self) -> MessageCounts {
         let mut counts = MessageCounts::default();
         for worker in 0..self.records.len() {
@@ -318,9 +341,12 @@ impl TokioHost {
                 Command::Start { origin_ns } => {
                     service.origin_ns.get_or_init(|| origin_ns);
                     for schedule in self.schedules.drain(..) {
+                        self.runtime.spawn(
+                            ServiceHandle::new(&service)
+                                .follow_schedule(schedule, self.stall.take()),
+                        );
                         self.runtime
-                            .spawn(service.clone().follow_schedule(schedule, self.stall.take()));
-                        self.runtime.spawn(service.clone().serve_messages());
+                            .spawn(ServiceHandle::new(&service).serve_messages());
                     }
                     let service = service.clone();
                     sampler = Some(thread::Builder::new().spawn(move || service.record_slices())?);

@@ -100,28 +100,32 @@ impl State {
 #[repr(align(128))]
 pub(super) struct Cancellations {
     state: Mutex<State>,
-    /// By engine index. No other lock is taken while one of these is held.
+    /// By channel index. No other lock is taken while one of these is held.
     registrations: Box<[RegistrationList]>,
     /// When the thread of engine 0 must call `wake_expired_watchers`. Written under the lock.
     next_deadline: AtomicU64,
 }
 
 impl Cancellations {
-    pub(super) fn new(engine_count: usize) -> Self {
+    pub(super) fn new(channel_count: usize) -> Self {
         Self {
             state: Mutex::default(),
-            registrations: (0..engine_count).map(|_| Default::default()).collect(),
+            registrations: (0..channel_count).map(|_| Default::default()).collect(),
             next_deadline: AtomicU64::new(Nanos::MAX),
         }
     }
 
-    pub(super) fn register_request(&self, engine_index: usize, request: MessageId) -> Registration {
+    pub(super) fn register_request(
+        &self,
+        channel_index: usize,
+        request: MessageId,
+    ) -> Registration {
         let registration = Arc::new(RegisteredRequest {
             key: request.get_key(),
             is_answered: AtomicBool::new(false),
             is_cancelled: AtomicBool::new(false),
         });
-        let mut entries = self.registrations[engine_index].lock();
+        let mut entries = self.registrations[channel_index].lock();
         if entries.len() == entries.capacity() {
             prune_registrations(&mut entries);
         }
@@ -142,8 +146,8 @@ impl Cancellations {
         })
     }
 
-    pub(super) fn release_idle_memory(&self, engine_index: usize) {
-        prune_registrations(&mut self.registrations[engine_index].lock());
+    pub(super) fn release_idle_memory(&self, channel_index: usize) {
+        prune_registrations(&mut self.registrations[channel_index].lock());
     }
 
     #[cold]

@@ -120,7 +120,7 @@ impl Inbox {
     pub(super) fn pop(
         &mut self,
         now: Nanos,
-        slots: &mut Slots,
+        mut can_answer: impl FnMut(MessageId) -> bool,
         commands: &mut Sender<Command>,
     ) -> Option<Received> {
         loop {
@@ -131,13 +131,18 @@ impl Inbox {
             }
             let id = message.header.id;
             if now < message.header.valid_until {
-                if !message.is_request() || slots.can_answer(id) {
+                if !message.is_request() || can_answer(id) {
                     return Some(message);
                 }
                 self.block_sender(id, commands);
             }
             self.requeue_message(now, message, commands);
         }
+    }
+
+    pub(super) fn take_messages(&mut self) -> Vec<Received> {
+        (self.first_count, self.overtake_count) = (0, 0);
+        self.messages.drain(..).collect()
     }
 
     /// Requeues the messages whose lease has ended, and returns when the next one's does.

@@ -6,15 +6,19 @@ mod direct;
 mod inbox;
 mod outcome;
 mod pacer;
+mod receivers;
 mod runner;
 mod service;
+mod sharding;
 mod shared;
 mod slots;
 mod worker;
 mod yielding;
 
+use std::future::poll_fn;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::task::Poll;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -158,7 +162,7 @@ impl Endpoint {
             handles: Vec::new(),
         };
         for (index, (poller, adapter)) in pollers.into_iter().zip(adapters).enumerate() {
-            let worker = Worker::new(Runner { poller, adapter }, shared.clone());
+            let worker = Worker::new(Runner::new(poller, adapter), shared.clone());
             let handle = spawn_worker(worker, index, config.cores.get(index).copied())
                 // The started engines would wait for the drain of the others.
                 .inspect_err(|_| shared.monitor.signal_engines(signal::ABORT))?;
@@ -415,6 +419,17 @@ impl Endpoint {
         waiter: Option<&CapacityWaiter>,
         timeout_ns: Nanos,
     ) -> Result<Ticket, SendError> {
+        if let Some(shard) = channel.find_shard(payload.as_slice().len()) {
+            let now = read_clock();
+            let deadline = operation.compute_deadline(now, timeout_ns);
+            if let Some(tag) =
+                shard.try_submit(operation, &target, payload, deadline, self.is_fail_fast)
+            {
+                let ticket = Ticket::new(shard.clone(), tag);
+                self.get_shared().poll_thread_shard(now);
+                return Ok(ticket);
+            }
+        }
         let result = channel.submit(
             operation,
             target,
@@ -494,21 +509,22 @@ impl Endpoint {
     async fn dequeue_message(&self, is_confirmed: bool) -> Option<Received> {
         let shared = self.get_shared();
         let mut is_waiting = false;
-        retry_on_event(&shared.notifications.arrival, || {
-            match shared.pop_message(is_confirmed) {
-                None if !shared.is_closed() => {
-                    if !std::mem::replace(&mut is_waiting, true) {
-                        shared
-                            .channels
-                            .iter()
-                            .for_each(|channel| channel.begin_wait(true));
-                    }
-                    None
-                }
-                message => Some(message),
+        loop {
+            let shard_index =
+                poll_fn(|context| Poll::Ready(shared.select_receiving_shard(context.waker())))
+                    .await;
+            if let Some(message) = shared.pop_message(shard_index, is_confirmed) {
+                return Some(message);
             }
-        })
-        .await
+            if !std::mem::replace(&mut is_waiting, true) {
+                (shared.channels.iter()).for_each(|channel| channel.begin_wait(true));
+            }
+            let listener = shared.notifications.receivers.create_listener(shard_index);
+            match shared.pop_message(shard_index, is_confirmed) {
+                None if !shared.is_closed() => listener.await,
+                message => return message,
+            }
+        }
     }
 
     /// Sends the receipt of a message from [`recv_deferred`](Self::recv_deferred).
@@ -536,17 +552,16 @@ impl Endpoint {
     pub fn try_recv(&self) -> Option<Received> {
         let shared = self.get_shared();
         let mut deadline = None;
-        let mut message = shared.pop_message(true).or_else(|| {
+        let mut message = shared.pop_message(None, true).or_else(|| {
             shared
                 .channels
                 .iter()
                 .for_each(|channel| channel.poll_loan());
-            shared.pop_message(true)
+            shared.pop_message(None, true)
         });
         while message.is_none()
             && shared
-                .channels
-                .iter()
+                .list_channels()
                 .any(|channel| channel.expects_messages())
             && read_clock() < *deadline.get_or_insert_with(|| read_clock() + RENEWAL_TIMEOUT_NS)
         {

@@ -1,9 +1,10 @@
 //! An engine with its side of the queues. Its own thread or a borrower runs it.
 
+use tframe_io::queue::Consumer;
 use tframe_proto::{Nanos, Payload};
 
 use crate::Poller;
-use crate::interface::{Adapter, Command, Reporter};
+use crate::interface::{Adapter, Command, Receiver, Reporter};
 use crate::poller::PollerKind;
 
 /// New commands per pass. More would delay the input, and their records would leave the cache.
@@ -12,9 +13,31 @@ const MAX_BATCH_LENGTH: usize = 192;
 pub(super) struct Runner {
     pub(super) poller: Poller,
     pub(super) adapter: Adapter,
+    /// Empty unless the engine has shards in use.
+    pub(super) shard_commands: Vec<Receiver<Command>>,
 }
 
 impl Runner {
+    pub(super) fn new(poller: Poller, adapter: Adapter) -> Self {
+        Self {
+            poller,
+            adapter,
+            shard_commands: Vec::new(),
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn has_shards(&self) -> bool {
+        !self.shard_commands.is_empty()
+    }
+
+    /// Returns the command queues, the primary channel's first.
+    #[inline(always)]
+    pub(super) fn list_command_queues(&mut self) -> impl Iterator<Item = &mut Consumer> {
+        let receivers = std::iter::once(&mut self.adapter.commands).chain(&mut self.shard_commands);
+        receivers.map(|receiver| &mut receiver.queue)
+    }
+
     /// Runs a pass and reports its events. Returns whether there was work.
     #[inline]
     pub(super) fn run_pass(&mut self) -> bool {
@@ -62,12 +85,17 @@ impl Runner {
     }
 
     /// Applies a batch of the queued commands, and returns their number.
+    ///
+    /// A command of the primary channel, such as a shutdown, follows every earlier one of a shard. So that
+    /// queue is polled first and read last, and no queue is polled again before all have been read.
     #[inline]
     pub(super) fn apply_queued_commands(&mut self) -> usize {
-        let Adapter { commands, reporter } = &mut self.adapter;
-        if !commands.queue.poll_entries() {
+        if !(self.list_command_queues()).any(|queue| queue.has_available_entries())
+            && !(self.list_command_queues()).fold(false, |any, queue| any | queue.poll_entries())
+        {
             return 0;
         }
+        let Adapter { commands, reporter } = &mut self.adapter;
         let now = crate::read_clock();
         let driver = self.poller.0.get_driver();
         driver.record_activity(now);
@@ -75,13 +103,22 @@ impl Runner {
         // The dequeue and the answer of every reported message fit, or input would displace them.
         let limit = MAX_BATCH_LENGTH.max(2 * reporter.count_undequeued());
         let mut command_count = 0;
-        while command_count < limit
-            && let Some((command, body)) = commands.pop().expect("the handles write valid records")
-        {
-            command_count += 1;
-            apply_command(&mut self.poller, reporter, now, command, body.as_payload());
+        for (index, commands) in self.shard_commands.iter_mut().chain([commands]).enumerate() {
+            while command_count < limit
+                && let Some((command, body)) =
+                    commands.pop().expect("the handles write valid records")
+            {
+                command_count += 1;
+                if let (Command::Dequeue { .. } | Command::Requeue(..), Some(queue)) =
+                    (&command, reporter.shards.queues.get_mut(index))
+                {
+                    queue.message_count -= 1;
+                    queue.has_dequeues = true;
+                }
+                apply_command(&mut self.poller, reporter, now, command, body.as_payload());
+            }
+            commands.queue.release_entries();
         }
-        commands.queue.release_entries();
         self.finish_commands(now);
         command_count
     }

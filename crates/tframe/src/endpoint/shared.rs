@@ -3,22 +3,29 @@
 use std::hash::BuildHasher;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize, Ordering};
+use std::task::Waker;
 
 use crossbeam_utils::CachePadded;
 use event_listener::Event;
 use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
 use tframe_proto::{Nanos, PeerEvent, PeerId, PeerIdentity};
 
 use super::Received;
 use super::cancellation::Cancellations;
-use super::channel::{Channel, UnreadReplies};
-use crate::interface::{Adapter, Command, Target, create_queue};
+use super::channel::{CHANNELS_PER_ENGINE, Channel, UnreadReplies, get_thread_shard};
+use super::receivers::Receivers;
+use crate::interface::{Adapter, Command, SHARD_COUNT, Target, create_queue};
 use crate::{Monitor, Poller};
 
 const OWNER_TABLE_LENGTH: usize = 1 << 16;
 const REFUSAL_BATCH_LENGTH: usize = 4096;
 const PEER_CHANGE_CAPACITY: usize = 4096;
+/// A thread that keeps submitting reads the completions of its shard at this interval.
+const POLL_INTERVAL_NS: Nanos = 4_000;
+/// A receiver claims another thread's shard only if that has been polled so recently.
+const RECENT_POLL_NS: Nanos = 1_000_000;
 
 /// A change in a peer's state.
 #[derive(Clone, Debug)]
@@ -36,8 +43,10 @@ pub struct PeerChange {
 pub(super) struct Notifications {
     /// The engine to submit to, by hash of the target. A wrong entry costs one more hand-off.
     owners: Box<[AtomicU8]>,
-    /// Notifies one listener per message, and all of them at the close.
-    pub(super) arrival: Event,
+    /// Wakes one receiver per message, and all of them at the close.
+    pub(super) receivers: Receivers,
+    /// How many engines have open shards.
+    pub(super) sharded_count: AtomicUsize,
     pub(super) cancellations: Cancellations,
     pub(super) monitor: Monitor,
     pub(super) unread_replies: CachePadded<UnreadReplies>,
@@ -47,6 +56,11 @@ pub(super) struct Notifications {
 }
 
 impl Notifications {
+    #[inline(always)]
+    pub(super) fn has_shards(&self) -> bool {
+        self.sharded_count.load(Ordering::Relaxed) > 0
+    }
+
     #[inline]
     fn get_owner_entry(&self, target: &Target) -> &AtomicU8 {
         &self.owners[FxBuildHasher.hash_one(target) as usize % OWNER_TABLE_LENGTH]
@@ -58,11 +72,21 @@ impl Notifications {
     }
 }
 
+/// What the shards with one index have in common across the engines.
+#[derive(Default)]
+struct ShardCursor {
+    poll_time: AtomicU64,
+    /// The engine that the next dequeue tries first.
+    next_engine: AtomicUsize,
+}
+
 pub(super) struct Shared {
+    /// The primary channel of each engine.
     pub(super) channels: Vec<Arc<Channel>>,
     pub(super) notifications: Arc<Notifications>,
     /// The channel that the next dequeue tries first.
     next_channel: CachePadded<AtomicUsize>,
+    shard_cursors: [CachePadded<ShardCursor>; SHARD_COUNT],
     open_engine_count: AtomicUsize,
     pub(super) monitor: Monitor,
     /// The end of the start-up silence.
@@ -83,8 +107,9 @@ impl Shared {
         };
         let notifications = Arc::new(Notifications {
             owners: (0..owner_count).map(|_| AtomicU8::new(0)).collect(),
-            arrival: Event::new(),
-            cancellations: Cancellations::new(pollers.len()),
+            receivers: Receivers::default(),
+            sharded_count: AtomicUsize::new(0),
+            cancellations: Cancellations::new(pollers.len() * CHANNELS_PER_ENGINE),
             monitor: pollers[0].get_monitor(),
             unread_replies: CachePadded::default(),
             peer_changes,
@@ -108,6 +133,7 @@ impl Shared {
             channels,
             notifications,
             next_channel: CachePadded::default(),
+            shard_cursors: Default::default(),
             open_engine_count: pollers.len().into(),
             monitor: pollers[0].get_monitor(),
             ready_time: pollers[0].get_ready_time(),
@@ -137,45 +163,108 @@ impl Shared {
         &self.channels[message.engine_index.min(self.channels.len() - 1)]
     }
 
-    /// Dequeues from the channels in rotation.
-    #[inline]
-    pub(super) fn pop_message(&self, is_confirmed: bool) -> Option<Received> {
-        let mut message = self.pop_unowned_message(is_confirmed)?;
-        if let Some(registration) = &mut message.registration {
-            registration.channel = Some(self.channels[message.engine_index].clone());
-        }
-        Some(message)
+    /// Returns the primary channels and the shards.
+    pub(super) fn list_channels(&self) -> impl Iterator<Item = &Arc<Channel>> {
+        (self.channels.iter()).flat_map(|channel| channel.list_shards().iter().chain([channel]))
     }
 
-    /// Like `pop_message`, but dropping the result fails no call.
+    /// Reads the completions of the calling thread's shard, unless it has just done so.
     #[inline]
-    fn pop_unowned_message(&self, is_confirmed: bool) -> Option<Received> {
-        let start = self.next_channel.load(Ordering::Relaxed);
-        let (earlier, later) = self.channels.split_at(start);
-        let message = later
-            .iter()
-            .chain(earlier)
-            .find_map(|channel| channel.pop_message(is_confirmed))?;
-        if message.engine_index + 1 != start {
-            self.next_channel
-                .store(message.engine_index + 1, Ordering::Relaxed);
+    pub(super) fn poll_thread_shard(&self, now: Nanos) {
+        let shard_index = get_thread_shard();
+        let poll_time = &self.shard_cursors[shard_index].poll_time;
+        if now >= poll_time.load(Ordering::Relaxed) + POLL_INTERVAL_NS {
+            poll_time.store(now, Ordering::Relaxed);
+            self.read_completions(shard_index);
         }
-        Some(message)
+    }
+
+    /// Returns whether any engine had completions for the shard with `shard_index`.
+    #[inline]
+    fn read_completions(&self, shard_index: usize) -> bool {
+        // The cache misses of these loads overlap, unless a read lies between them.
+        let ready_shards: SmallVec<[_; 16]> = (self.channels.iter())
+            .filter_map(|channel| channel.list_shards().get(shard_index))
+            .filter(|shard| shard.has_completions())
+            .collect();
+        (ready_shards.iter()).for_each(|shard| shard.try_read_completions(usize::MAX));
+        !ready_shards.is_empty()
+    }
+
+    /// Returns the shard from which the task of `waker` receives, if any engine has shards.
+    #[inline]
+    pub(super) fn select_receiving_shard(&self, waker: &Waker) -> Option<usize> {
+        self.notifications.has_shards().then(|| {
+            let own_index = get_thread_shard();
+            let is_polled = |index: &usize| {
+                let poll_time = &self.shard_cursors[*index].poll_time;
+                crate::read_clock() < poll_time.load(Ordering::Relaxed) + RECENT_POLL_NS
+            };
+            let candidates = std::iter::once(own_index).chain((0..SHARD_COUNT).filter(is_polled));
+            (self.notifications.receivers.claim_shard(waker, candidates)).unwrap_or(own_index)
+        })
+    }
+
+    /// Dequeues from the primary channels, or else from the shards with `shard_index`.
+    #[inline]
+    pub(super) fn pop_message(
+        &self,
+        shard_index: Option<usize>,
+        is_confirmed: bool,
+    ) -> Option<Received> {
+        let pop_from = |channel: &Arc<Channel>| {
+            let mut message = channel.pop_message(is_confirmed)?;
+            if let Some(registration) = &mut message.registration {
+                registration.channel = Some(channel.clone());
+            }
+            Some(message)
+        };
+        if let Some(message) = self.pop_in_rotation(&self.next_channel, pop_from) {
+            return Some(message);
+        }
+        let shard_index = shard_index?;
+        let pop_from_shards = || {
+            self.pop_in_rotation(&self.shard_cursors[shard_index].next_engine, |channel| {
+                let shard = channel.list_shards().get(shard_index)?;
+                channel.accepts_any_reply().then(|| pop_from(shard))?
+            })
+        };
+        pop_from_shards().or_else(|| self.read_completions(shard_index).then(pop_from_shards)?)
+    }
+
+    /// Calls `pop_from` with the primary channels from `cursor` on, until it returns a message.
+    #[inline(always)]
+    fn pop_in_rotation(
+        &self,
+        cursor: &AtomicUsize,
+        pop_from: impl Fn(&Arc<Channel>) -> Option<Received>,
+    ) -> Option<Received> {
+        let (start, count) = (cursor.load(Ordering::Relaxed), self.channels.len());
+        for position in start..start + count {
+            let index = position.checked_sub(count).unwrap_or(position);
+            let message = pop_from(&self.channels[index]);
+            if message.is_some() {
+                if index + 1 != start {
+                    cursor.store(index + 1, Ordering::Relaxed);
+                }
+                return message;
+            }
+        }
+        None
     }
 
     /// Returns whether closing now would fail a send unnoticed, or before it could be transmitted.
     pub(super) fn has_lingering_sends(&self) -> bool {
         let is_starting = crate::read_clock() < self.ready_time;
-        self.channels
-            .iter()
+        self.list_channels()
             .any(|channel| channel.has_open_sends(is_starting))
     }
 
     /// Refuses a batch of the messages that no handle is left to dequeue.
     pub(super) fn refuse_messages(&self) {
-        for message in
-            std::iter::from_fn(|| self.pop_unowned_message(false)).take(REFUSAL_BATCH_LENGTH)
-        {
+        // These requests are not given a channel, so dropping them fails no call.
+        let pop = || self.pop_in_rotation(&self.next_channel, |channel| channel.pop_message(false));
+        for message in std::iter::from_fn(pop).take(REFUSAL_BATCH_LENGTH) {
             self.channels[message.engine_index].push(Command::Refuse(message.header.id));
         }
     }
@@ -191,7 +280,7 @@ impl Shared {
         if self.open_engine_count.fetch_sub(1, Ordering::AcqRel) == 1 {
             self.notifications.cancellations.close();
             self.notifications.peer_changes.close();
-            self.notifications.arrival.notify(usize::MAX);
+            self.notifications.receivers.wake_all();
             self.phase_change.notify(usize::MAX);
         }
     }

@@ -9,6 +9,7 @@ mod adapter;
 mod queue;
 mod records;
 mod renewals;
+mod shards;
 mod window;
 
 pub(crate) use self::adapter::{Adapter, Reporter};
@@ -17,3 +18,4 @@ pub(crate) use self::records::{
     Command, Completion, MAX_NAME_BYTES, MessageHeader, Notice, Operation, Target, read_address,
     write_address,
 };
+pub(crate) use self::shards::{SHARD_COUNT, ShardQueue, TAG_INDEX_BITS, compute_tag_prefix};

@@ -159,6 +159,12 @@ impl<T: BorshSerialize> Sender<T> {
         self.overflow.is_empty() && self.queue.is_empty()
     }
 
+    /// Returns the result of `read_receiver_position` once every record in the queue has been read.
+    #[inline]
+    pub(crate) fn get_position(&self) -> u64 {
+        self.queue.get_position()
+    }
+
     /// Returns a number that grows whenever the receiver reads.
     #[inline]
     pub(crate) fn read_receiver_position(&mut self) -> u64 {

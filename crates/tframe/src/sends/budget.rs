@@ -103,11 +103,17 @@ impl Budget {
         target: &Target,
         list_charges: impl FnOnce() -> Charges,
     ) -> bool {
-        if self.accepts_any_reply(self.total) {
+        if self.has_room_for_any_reply() {
             return false;
         }
         let usage = self.get_usage(target, list_charges);
         !self.accepts_any_reply(usage)
+    }
+
+    /// Returns whether one target with all the unconfirmed replies could get another.
+    #[inline(always)]
+    pub(super) fn has_room_for_any_reply(&self) -> bool {
+        self.accepts_any_reply(self.total)
     }
 
     #[inline(always)]

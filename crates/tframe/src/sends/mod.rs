@@ -7,10 +7,10 @@ use tframe_proto::{Limits, MessageId, SendError};
 
 use self::budget::Budget;
 pub(crate) use self::budget::Charge;
-use crate::interface::Target;
+use crate::interface::{TAG_INDEX_BITS, Target};
 
 pub(crate) struct SendEntry<State> {
-    /// A serial number above the entry's 32-bit index. A cancellation or an outcome can arrive after the
+    /// A serial number above the table's prefix and the entry's index. A cancellation or an outcome can arrive after the
     /// index has been reused, and must not match then.
     pub(crate) tag: u64,
     pub(crate) target: Target,
@@ -29,11 +29,12 @@ impl<State> SendEntry<State> {
 pub(crate) struct SendTable<State> {
     entries: Slab<SendEntry<State>>,
     serial_number: u32,
+    tag_prefix: u64,
     budget: Budget,
 }
 
 fn get_index(tag: u64) -> usize {
-    tag as u32 as usize
+    tag as usize % (1 << TAG_INDEX_BITS)
 }
 
 fn list_charges<State>(
@@ -49,8 +50,18 @@ impl<State> SendTable<State> {
         Self {
             entries: Slab::new(),
             serial_number: 0,
+            tag_prefix: 0,
             budget: Budget::new(limits),
         }
+    }
+
+    /// Sets the bits between the index and the serial number of later tags.
+    pub(crate) fn set_tag_prefix(&mut self, tag_prefix: u64) {
+        self.tag_prefix = tag_prefix;
+    }
+
+    pub(crate) fn get_length(&self) -> usize {
+        self.entries.len()
     }
 
     pub(crate) fn get_limits(&self) -> &Limits {
@@ -94,12 +105,20 @@ impl<State> SendTable<State> {
             .is_full_of_replies(&target, || list_charges(&self.entries))
     }
 
+    /// Returns whether `can_answer` holds for every request, by the totals alone.
+    #[inline(always)]
+    pub(crate) fn can_answer_all(&self) -> bool {
+        self.budget.has_room_for_any_reply()
+    }
+
     /// Adds a send and returns its tag.
     #[inline(always)]
     pub(crate) fn insert(&mut self, target: Target, charge: Charge, state: State) -> u64 {
         self.budget.add_charge(&target, charge);
         self.serial_number = self.serial_number.wrapping_add(1);
-        let tag = u64::from(self.serial_number) << 32 | self.entries.vacant_key() as u64;
+        let tag = u64::from(self.serial_number) << 32
+            | self.tag_prefix
+            | self.entries.vacant_key() as u64;
         self.entries.insert(SendEntry {
             tag,
             target,

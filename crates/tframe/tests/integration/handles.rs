@@ -357,3 +357,28 @@ fn readiness_follows_the_start_up_silence_unless_the_endpoint_closes() {
     endpoint.shut_down_blocking(Duration::ZERO);
     assert!(!tframe::block_on(endpoint.wait_until_ready()));
 }
+
+/// On a machine with spare CPUs, these threads make the engines open shards.
+#[test]
+fn contending_threads_each_get_their_own_replies() {
+    const THREAD_COUNT: usize = 4;
+    const CALL_COUNT: usize = 20_000;
+    let config = Config {
+        engines: 2,
+        busy_poll: true,
+        ..Config::default()
+    };
+    let pair = connect_in_memory(&MemoryNetwork::new(), &config);
+    let servers = [(); THREAD_COUNT].map(|()| spawn_echo_server(&pair.server));
+    thread::scope(|scope| {
+        for thread_index in 0..THREAD_COUNT {
+            // No two threads use one length, so their payloads differ.
+            let lengths =
+                (0..CALL_COUNT).map(move |index| index % 270 * THREAD_COUNT + thread_index);
+            scope.spawn(|| check_echoes(&pair.client, pair.address, lengths));
+        }
+    });
+    pair.server.shut_down_blocking(TIMEOUT);
+    let request_count: usize = servers.map(|server| server.join().unwrap()).iter().sum();
+    assert_eq!(request_count, THREAD_COUNT * CALL_COUNT);
+}

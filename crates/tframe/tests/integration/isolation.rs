@@ -5,17 +5,9 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tframe::{
-    Bytes, Call, Config, Delivery, Endpoint, Event, Failure, FailureReason, MemoryNetwork,
-    SendOptions, block_on,
-};
+use tframe::{Bytes, Call, Config, Endpoint, Event, MemoryNetwork, SendOptions, block_on};
 
 use crate::support::*;
-
-const REFUSAL: Failure = Failure {
-    reason: FailureReason::Backpressure,
-    delivery: Delivery::No,
-};
 
 fn start_calls(client: &Endpoint, address: SocketAddr, count: usize) -> Vec<Call> {
     (0..count)
@@ -115,20 +107,21 @@ fn request_overtakes_the_backlog_of_another_client() {
     assert_eq!(server.recv_timeout(TIMEOUT).unwrap().data, "other");
 }
 
+/// `backlog_of_a_stopped_reader_is_refused_before_its_timeout` checks in virtual time what the engine then does.
 #[test]
-fn backlog_of_a_stopped_reader_is_refused() {
+fn backlog_of_a_stopped_reader_stays_in_the_engine() {
     let Pair {
         client,
         address,
-        server: _server,
+        server,
     } = connect_in_memory(&MemoryNetwork::new(), &Config::default());
-    let calls = start_calls(&client.with_timeout(Duration::from_secs(2)), address, 200);
-    let refused_count = calls
-        .into_iter()
-        .map(Call::wait)
-        .filter(|outcome| *outcome == Err(REFUSAL))
-        .count();
-    assert!(refused_count >= 196, "refused_count = {refused_count}");
+    let _calls = start_calls(&client, address, 200);
+    wait_until_received(&server, 201);
+    let handed_count = server.get_status().engines[0].counters["messages_delivered"] - 1;
+    assert!(
+        (1..=4).contains(&handed_count),
+        "handed_count = {handed_count}"
+    );
 }
 
 /// Returns whether `try_recv` returned the whole backlog. It may instead give up after its documented

@@ -1,6 +1,7 @@
 //! A channel's part in [lending](crate::endpoint::direct) its engine.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -35,6 +36,10 @@ impl State {
 impl Channel {
     /// Precedes a wait for anything but an outcome.
     pub(in crate::endpoint) fn begin_wait(&self, is_receiving: bool) {
+        // The threads that have made the endpoint open shards would contend for this lock.
+        if self.notifications.has_shards() && !self.is_lent.load(Ordering::Relaxed) {
+            return;
+        }
         let mut state = self.state.lock();
         self.record_waiter(&mut state);
         state.is_waiter_receiving |= is_receiving;
@@ -208,7 +213,8 @@ impl Channel {
             && match &state.waiter {
                 // Between its waits, a thread would leave the other receivers without an engine.
                 Some(Borrower::Thread(_)) => {
-                    self.notifications.arrival.total_listeners() <= state.is_waiter_receiving.into()
+                    self.notifications.receivers.count_listeners()
+                        <= state.is_waiter_receiving.into()
                 }
                 Some(Borrower::Runtime(runtime)) => !state.driver_tasks.has_task_on(runtime),
                 None => false,
@@ -224,6 +230,7 @@ impl Channel {
         let Some(borrower) = state.waiter.clone().filter(|_| state.phase == Phase::Open) else {
             return Some(engine);
         };
+        self.is_lent.store(true, Ordering::Relaxed);
         let wait_set = state
             .loan
             .insert(Loan::new(read_clock(), borrower.clone(), engine))
@@ -278,6 +285,7 @@ impl Channel {
             self.standby.wait(&mut state);
         }
         let mut loan = state.loan.take()?;
+        self.is_lent.store(false, Ordering::Relaxed);
         loan.take_completions(&mut state.direct_completions);
         self.read_and_unlock(state, usize::MAX);
         if let Some(driver) = loan.driver.take() {

@@ -13,7 +13,7 @@ impl Channel {
     /// next one expires.
     pub(in crate::endpoint) fn renew_leases(&self, now: Nanos) -> Nanos {
         // The engine would take the requeues of an application that has stopped reading for service.
-        let has_receiver = self.notifications.arrival.total_listeners() > 0;
+        let has_receiver = self.notifications.receivers.count_listeners() > 0;
         let mut state = self.lock_updated();
         let State {
             inbox, commands, ..

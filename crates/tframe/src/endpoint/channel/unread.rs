@@ -63,7 +63,11 @@ impl UnreadReplies {
     /// The caller must hold no channel's lock.
     #[cold]
     pub(super) fn report_awaited_calls(&self) {
-        for channel in (self.channels.get().into_iter().flatten()).filter_map(Weak::upgrade) {
+        let primaries = (self.channels.get().into_iter().flatten()).filter_map(Weak::upgrade);
+        let list_channels = |primary: Arc<Channel>| {
+            [primary.list_shards(), std::slice::from_ref(&primary)].concat()
+        };
+        for channel in primaries.flat_map(list_channels) {
             let mut state = channel.state.lock();
             let State {
                 slots, commands, ..

@@ -62,6 +62,8 @@ impl Borrower {
 pub(crate) enum Work {
     Transmission,
     MessageReceipt,
+    /// A reply usually follows, and replaces this receipt.
+    RequestReceipt,
     ShortReplyRelease,
 }
 

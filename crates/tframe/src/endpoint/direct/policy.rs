@@ -91,6 +91,11 @@ impl LendingSchedule {
         !is_loaded
     }
 
+    /// Returns whether the last three loans have failed.
+    pub(crate) fn has_failed_repeatedly(&self) -> bool {
+        self.backoff_ns >= 16 * MIN_BACKOFF_NS
+    }
+
     pub(crate) fn record_failure(&mut self, now: Nanos, busy_ns: Nanos) {
         if now >= self.attempt_at + STABLE_LOAN_NS {
             self.backoff_ns = 0;

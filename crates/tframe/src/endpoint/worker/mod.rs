@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use tframe_io::queue::Urgency;
+use tframe_io::queue::{Consumer, Urgency};
 use tframe_proto::{LEASE_NS, Nanos};
 
 use super::channel::Channel;
 use super::direct::{BorrowedRunner, LendingSchedule};
 use super::pacer::Pacer;
 use super::runner::Runner;
+use super::sharding::Sharding;
 use super::shared::Shared;
 use crate::interface::Adapter;
 use crate::poller::PollerKind;
@@ -37,6 +38,7 @@ pub(super) struct Worker {
     /// `None` on a dedicated core.
     lending: Option<LendingSchedule>,
     has_spare_cpu: bool,
+    sharding: Sharding,
     pacer: Pacer,
     exchange_at: Nanos,
     ready_at: Nanos,
@@ -56,6 +58,7 @@ impl Worker {
         Self {
             lending: (!config.busy_poll && config.cores.is_empty()).then(LendingSchedule::default),
             has_spare_cpu: std::thread::available_parallelism().is_ok_and(|count| count.get() > 1),
+            sharding: Sharding::new(shared.channels[index].clone()),
             runner: Some(runner.into()),
             index,
             channel: shared.channels[index].clone(),
@@ -93,6 +96,7 @@ impl Worker {
         let adapter = &mut get_runner(&mut self.runner).adapter;
         publish_completions(adapter, &self.channel);
         drain_completions(adapter, &self.channel);
+        self.sharding.drain_completions(adapter);
     }
 
     /// Publishes the completions and applies the commands. Returns whether there were commands.
@@ -107,7 +111,14 @@ impl Worker {
             self.channel.set_limits(limits);
         }
         publish_completions(&mut runner.adapter, &self.channel);
+        if runner.has_shards() {
+            self.sharding.serve_shards(now, runner);
+        }
         let command_count = runner.apply_queued_commands();
+        // An engine with shards is not lent, and a loan is better for as long as its borrower keeps up.
+        let may_open_shards = matches!(runner.poller.0, PollerKind::Embedded(_))
+            && (self.lending.as_ref()).is_none_or(LendingSchedule::has_failed_repeatedly);
+        (self.sharding).update_phase(now, runner, command_count, may_open_shards);
         if runner.adapter.commands.queue.is_producer_blocked() {
             self.channel.update_queues();
         }
@@ -137,20 +148,32 @@ impl Worker {
     }
 
     fn sleep(&mut self) {
-        let deadline = self.get_next_deadline();
-        let Runner { poller, adapter } = get_runner(&mut self.runner);
-        drain_completions(adapter, &self.channel);
-        if adapter.commands.queue.begin_wait(Urgency::Immediate) {
-            poller.0.sleep_until(deadline);
+        let mut deadline = self.get_next_deadline();
+        let runner = get_runner(&mut self.runner);
+        drain_completions(&mut runner.adapter, &self.channel);
+        if runner.has_shards() {
+            self.sharding.serve_shards(read_clock(), runner);
+            self.sharding.drain_completions(&mut runner.adapter);
+            deadline = deadline.min(self.sharding.get_deadline());
         }
-        adapter.commands.queue.end_wait();
+        // Every queue is polled, as `apply_queued_commands` requires.
+        let begin_wait =
+            |is_idle, queue: &mut Consumer| is_idle & queue.begin_wait(Urgency::Immediate);
+        if runner.list_command_queues().fold(true, begin_wait) {
+            runner.poller.0.sleep_until(deadline);
+        }
+        runner.list_command_queues().for_each(Consumer::end_wait);
         self.exchange_records();
         self.exchange_at = 0;
     }
 
     /// Lets the application run the idle engine for as long as it can. Returns whether it has.
     fn lend_engine(&mut self, now: Nanos) -> bool {
-        let Runner { poller, adapter } = get_runner(&mut self.runner);
+        let runner = get_runner(&mut self.runner);
+        if runner.has_shards() {
+            return false;
+        }
+        let (poller, adapter) = (&mut runner.poller, &mut runner.adapter);
         let busy_ns = poller.0.get_driver().get_busy_time();
         let may_lend = self
             .command_time
@@ -235,7 +258,8 @@ impl Worker {
         }
         if now >= self.get_memory_release_time() {
             self.command_time = None;
-            self.channel.release_idle_memory();
+            (self.channel.list_shards().iter().chain([&self.channel]))
+                .for_each(|channel| channel.release_idle_memory());
         }
         let cancellations = &self.shared.notifications.cancellations;
         if now >= cancellations.get_next_deadline() {
@@ -280,19 +304,22 @@ impl Drop for Worker {
             .take()
             .or_else(|| Some(channel.take_loan()?.engine?.into_runner()));
         // This drops the poller, so that a completed shutdown has released the address.
-        let adapter = runner.map(|runner| runner.adapter);
+        let mut ends = runner.map(|runner| (runner.adapter, runner.shard_commands));
+        let error = self.shared.monitor.get_closed_error();
+        let shard_ends = (ends.as_mut()).map(|(adapter, commands)| (adapter, &mut commands[..]));
+        self.sharding.close_shards(shard_ends, error);
         channel.close(|| {
-            let Some(mut adapter) = adapter else { return };
-            channel.update_queues();
-            while adapter.commands.queue.poll_entries() {
-                adapter.reject_commands(self.shared.monitor.get_closed_error());
-                channel.update_queues();
-            }
+            let Some((mut adapter, _)) = ends else { return };
+            (adapter.reporter)
+                .reject_commands(&mut adapter.commands, error, || channel.update_queues());
             drain_completions(&mut adapter, channel);
         });
         self.shared.remove_engine();
     }
 }
+
+#[cfg(test)]
+mod shard_tests;
 
 #[cfg(test)]
 mod tests {
@@ -324,8 +351,8 @@ mod tests {
         }
         adapter.reporter.forward_event(message, true);
         publish_completions(adapter, channel);
-        let listener = shared.notifications.arrival.listen();
-        assert!(shared.pop_message(false).is_none());
+        let listener = shared.notifications.receivers.create_listener(None);
+        assert!(shared.pop_message(None, false).is_none());
         drain_completions(adapter, channel);
         assert!(listener.now_or_never().is_some());
     }

@@ -1,0 +1,112 @@
+//! The futures that wait for a one-way message or a request, and the shards that they have claimed.
+//!
+//! A claim belongs to a task and not to a thread, because a work-stealing executor moves tasks constantly.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicUsize, fence};
+use std::task::Waker;
+
+use crossbeam_utils::CachePadded;
+use event_listener::{Event, EventListener, IntoNotification};
+
+use crate::interface::SHARD_COUNT;
+
+const UNCLAIMED: usize = 0;
+
+#[derive(Default)]
+pub(super) struct Receivers {
+    /// The receivers without a shard.
+    arrival: Event,
+    shard_arrivals: [CachePadded<Event>; SHARD_COUNT],
+    /// The shards in which a receiver has ever waited.
+    listened_mask: AtomicU8,
+    /// The task that receives from each shard, as the address in its waker.
+    claims: CachePadded<[AtomicUsize; SHARD_COUNT]>,
+}
+
+impl Receivers {
+    /// Returns a listener for the messages of the primary channels, and of the shard with `shard_index`.
+    pub(super) fn create_listener(&self, shard_index: Option<usize>) -> EventListener {
+        let Some(index) = shard_index else {
+            return self.arrival.listen();
+        };
+        if self.listened_mask.load(Relaxed) >> index & 1 == 0 {
+            self.listened_mask.fetch_or(1 << index, SeqCst);
+        }
+        self.shard_arrivals[index].listen()
+    }
+
+    fn list_shard_events(&self) -> impl Iterator<Item = &Event> {
+        let mask = self.listened_mask.load(SeqCst);
+        (self.shard_arrivals.iter().enumerate())
+            .take(mask.checked_ilog2().map_or(0, |bit| bit as usize + 1))
+            .filter_map(move |(index, event)| (mask >> index & 1 != 0).then_some(&**event))
+    }
+
+    /// Wakes receivers for `message_count` messages in a primary channel, and returns their number. Each
+    /// event gets all notifications, because a dropped listener passes its own on only within its event.
+    #[inline]
+    pub(super) fn announce_messages(&self, message_count: usize) -> usize {
+        // Its fence also precedes the load of `listened_mask`.
+        let woken_count = self.arrival.notify(message_count.additional());
+        (self.list_shard_events()).fold(woken_count, |count, event| {
+            count + event.notify(message_count.additional())
+        })
+    }
+
+    #[inline]
+    pub(super) fn announce_shard_messages(
+        &self,
+        shard_index: usize,
+        message_count: usize,
+    ) -> usize {
+        self.shard_arrivals[shard_index].notify(message_count.additional())
+    }
+
+    #[cold]
+    pub(super) fn wake_all(&self) {
+        fence(SeqCst);
+        for event in self.list_shard_events().chain([&self.arrival]) {
+            event.notify(usize::MAX);
+        }
+    }
+
+    pub(super) fn count_listeners(&self) -> usize {
+        (self.list_shard_events().chain([&self.arrival]))
+            .map(Event::total_listeners)
+            .sum()
+    }
+
+    /// Returns the shard that the task of `waker` has claimed, or claims the first free one of `candidates`.
+    #[inline]
+    pub(super) fn claim_shard(
+        &self,
+        waker: &Waker,
+        mut candidates: impl Iterator<Item = usize>,
+    ) -> Option<usize> {
+        let task = waker.data().addr() | 1;
+        let try_claim = |claim: &AtomicUsize| {
+            claim.load(Relaxed) == UNCLAIMED
+                && (claim.compare_exchange(UNCLAIMED, task, Relaxed, Relaxed)).is_ok()
+        };
+        (self.claims.iter())
+            .position(|claim| claim.load(Relaxed) == task)
+            .or_else(|| candidates.find(|&index| try_claim(&self.claims[index])))
+    }
+
+    /// Returns a bit for each claimed shard.
+    #[inline]
+    pub(super) fn get_claimed_mask(&self) -> u8 {
+        (self.claims.iter().rev()).fold(0, |mask, claim| {
+            mask << 1 | u8::from(claim.load(Relaxed) != UNCLAIMED)
+        })
+    }
+
+    /// Ends the claim of a task that has stopped receiving. If it is waiting after all, it wakes and claims again.
+    #[cold]
+    pub(super) fn revoke_claim(&self, shard_index: usize) {
+        if self.claims[shard_index].swap(UNCLAIMED, Relaxed) != UNCLAIMED {
+            self.wake_all();
+        }
+    }
+}
