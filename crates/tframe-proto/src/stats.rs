@@ -86,6 +86,10 @@ define_counters! {
     paths_opened,
     /// Flows reset for lack of progress.
     flows_stalled,
+    /// Pings for the sessions of flows that got no acknowledgment.
+    flow_pings_sent,
+    /// Those stalled flows that were reset within milliseconds, because their peer answered such pings.
+    flows_replaced,
     /// Idle paths closed for the flow budget, or because a firewall's table seems full.
     paths_evicted,
     /// Further subflows opened to a peer, for more cores or to pass a firewall's queue.

@@ -262,23 +262,25 @@ fn a_stalled_core_costs_only_a_delay() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/failed-path-is-left-late.md")]
 fn flows_leave_a_failed_spine_link_within_25_ms() {
-    let misses = list_misses(&run_failure_cases(
-        &["black-hole", "lossy-spine"],
-        &["victims' recovery, ms"],
-    ));
-    assert!(
-        misses.is_empty(),
-        "{misses:?}: journal/bugs/failed-path-is-left-late.md"
-    );
+    run_failure_cases(&["black-hole"], &[]);
+}
+
+#[test]
+fn flows_recover_from_a_firewall_failure_within_25_ms() {
+    run_failure_cases(&["firewall-flush", "failover", "firewall-outage"], &[]);
+}
+
+#[test]
+fn a_lossy_spine_link_fails_no_message() {
+    run_failure_cases(&["lossy-spine"], &["victims' recovery, ms"]);
 }
 
 #[test]
 #[should_panic(expected = "journal/bugs/failed-path-is-left-late.md")]
-fn flows_recover_from_a_firewall_failure_within_25_ms() {
+fn flows_recover_within_25_ms_of_what_a_syn_limit_allows() {
     let misses = list_misses(&run_failure_cases(
-        &["firewall-flush", "failover", "firewall-outage", "syn-limit"],
+        &["syn-limit"],
         &[
             "victims' recovery, ms",
             "drops at a full firewall table",
@@ -292,20 +294,12 @@ fn flows_recover_from_a_firewall_failure_within_25_ms() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/restart-delays-bystanders.md")]
 fn a_restart_leaves_the_bystanders_unharmed() {
-    let results = run_failure_cases(
-        &["host-restart", "rack-restart"],
-        &["bystanders' p99 in the worst 5 ms, µs"],
-    );
+    let results = run_failure_cases(&["host-restart", "rack-restart"], &[]);
     for result in results {
-        // About four times the p99 without a fault. The small cases miss their own, higher target only by chance.
+        // About four times the p99 without a fault.
         let p99_us = result.report.fault_impact.unwrap().worst_bystander_p99_us;
-        assert!(
-            p99_us <= 500.0,
-            "{}: {p99_us} µs: journal/bugs/restart-delays-bystanders.md",
-            result.case
-        );
+        assert!(p99_us <= 500.0, "{}: {p99_us} µs", result.case);
     }
 }
 

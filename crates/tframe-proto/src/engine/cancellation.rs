@@ -46,7 +46,7 @@ impl Engine {
             Target::Peer(peer) => registry.list_peer_subflows(peer),
             Target::Subflow(id) => vec![id],
         });
-        if self.group.get_engine_count() > 1 {
+        if self.group.get_engine_count() > 1 || !self.control.reroutes.sends.is_empty() {
             for target in (subflows.iter().copied().map(Target::Subflow)).chain([target]) {
                 self.cancellations.insert(target, cancellation, budget);
             }

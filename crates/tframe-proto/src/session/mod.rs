@@ -4,6 +4,7 @@
 mod announcements;
 mod backlog;
 mod budget;
+mod catch_up;
 mod drain;
 mod failed_replies;
 mod fair_queue;

@@ -7,6 +7,8 @@ use super::packet::{ACK, Options, RST, SYN, Segment, encode_timestamp_option};
 
 /// Set in the `id` of every claim. A probe without it is a ping, whose answer only echoes the value.
 pub const CLAIM_ID_BIT: u32 = 1 << 31;
+/// Set in the `id` of a flow ping, whose lower bits name a session. Only that session's owner echoes the value.
+pub const FLOW_PING_BIT: u32 = 1 << 30;
 
 /// Two values that both ends derive from a connection's hellos.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -20,7 +22,14 @@ pub struct ClaimToken {
 impl ClaimToken {
     pub fn new_ping(timestamp: u32) -> Self {
         Self {
-            id: timestamp & !CLAIM_ID_BIT,
+            id: timestamp % FLOW_PING_BIT,
+            proof: 0,
+        }
+    }
+
+    pub fn new_flow_ping(session_id: u32) -> Self {
+        Self {
+            id: FLOW_PING_BIT | (session_id % FLOW_PING_BIT),
             proof: 0,
         }
     }

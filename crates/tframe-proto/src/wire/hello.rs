@@ -166,6 +166,12 @@ impl Hello {
     pub const FEATURE_DRAINING: u64 = 1;
     /// The sender answers `DialBack` requests.
     pub const FEATURE_DIAL_BACK: u64 = 2;
+    /// The connection replaces a flow of the requested subflow whose network path has just failed.
+    pub const FEATURE_REPLACES_FLOW: u64 = 4;
+
+    pub fn replaces_flow(&self) -> bool {
+        self.features & Self::FEATURE_REPLACES_FLOW != 0
+    }
 
     pub(super) fn encode(&self) -> Vec<u8> {
         let mut body = Vec::new();

@@ -95,6 +95,18 @@ impl PortMarkTable {
         self.marks.entry(address).or_default().clone()
     }
 
+    /// Returns whether so many dials to `address` were unanswered that its remaining ports must be spared.
+    pub fn is_rationing(&self, now: Nanos, address: SocketAddr) -> bool {
+        self.marks.get(&address).is_some_and(|marks| {
+            let ports = &lock_marks(marks).unanswered_ports;
+            ports
+                .iter()
+                .filter(|&&(_, until)| !is_aged(now, until))
+                .count()
+                >= MAX_SPECULATIVE_PORTS
+        })
+    }
+
     /// Returns how often the claim probes of `address` have left a silent port.
     pub fn get_claim_rotation(&self, address: SocketAddr) -> usize {
         (self.marks.get(&address)).map_or(0, |marks| lock_marks(marks).claim_rotation.0)
@@ -250,6 +262,10 @@ impl PortSelector {
             marks.used_ports.push(port);
         }
         self.selected_port
+    }
+
+    pub fn set_index(&mut self, index: usize) {
+        self.index = index;
     }
 
     /// Makes the next dial use another port.

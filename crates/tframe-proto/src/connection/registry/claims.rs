@@ -17,7 +17,7 @@ use crate::timeouts::{
 use crate::wire::claim::ClaimToken;
 
 impl Registry {
-    fn get_proof(&self, id: SubflowId) -> Option<(SocketAddr, Nanos)> {
+    pub(super) fn get_proof(&self, id: SubflowId) -> Option<(SocketAddr, Nanos)> {
         self.get_entry(id)?.connection?.proof
     }
 

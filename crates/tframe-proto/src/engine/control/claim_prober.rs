@@ -16,6 +16,8 @@ pub enum ClaimTimer {
     Proof(SubflowId, Nanos),
     /// Forgets the pings to this address once they have ended.
     Ping(SocketAddr),
+    /// Resets the flow ping with this sequence number if it is unanswered.
+    FlowPing(u32),
 }
 
 #[derive(Default)]

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use super::ControlPlane;
 use super::claim_prober::ClaimTimer;
-use crate::connection::Ping;
 use crate::engine::Engine;
 use crate::path::{Envelope, FlowKey};
 use crate::timeouts::PING_LIFETIME_NS;
@@ -13,9 +12,9 @@ use crate::wire::packet::{Options, RST, Segment};
 use crate::{Config, Nanos};
 
 impl ControlPlane {
-    /// Frees the firewall entry of a ping, and the half-open socket of a kernel that accepted it.
-    fn reset_ping(&mut self, config: &Config, ping: &Ping) {
-        let reset = Envelope::new_reset(ping.key, ping.sequence.wrapping_add(1), None);
+    /// Frees the firewall entry of a ping or a claim probe, and the half-open socket of a kernel that accepted it.
+    pub(super) fn reset_syn(&mut self, config: &Config, key: FlowKey, sequence: u32) {
+        let reset = Envelope::new_reset(key, sequence.wrapping_add(1), None);
         self.send_claim_packet(config, reset, Options::new());
     }
 }
@@ -51,7 +50,7 @@ impl Engine {
         let other_key = directory.find_probe_key(address, &self.config.dial_ports);
         let ping = directory.pings.get_mut(address)?;
         if ping.record_transmission(now, rtt_ns) {
-            control.reset_ping(&self.config, ping);
+            control.reset_syn(&self.config, ping.key, ping.sequence);
             // The peer or a firewall may still have an old flow on this 4-tuple.
             ping.key = other_key.unwrap_or(ping.key);
         }
@@ -77,18 +76,18 @@ impl Engine {
         }
         pings.remove(&ping);
         if ping.is_unanswered() {
-            self.control.reset_ping(&self.config, &ping);
+            self.control
+                .reset_syn(&self.config, ping.key, ping.sequence);
         }
     }
 
-    pub(super) fn answer_ping(&mut self, segment: &Segment<'_>, timestamp: u32) {
-        let key = FlowKey::from_segment(segment);
+    /// Answers a ping with a RST, which deletes its firewall entry.
+    pub(super) fn answer_syn(&mut self, key: FlowKey, sequence: u32, options: Options) {
         if self.is_ip_allowed(key.remote_ip)
             && self.control.can_queue_answer()
             && self.group.lock_directory().is_key_free(key)
         {
-            let reset = Envelope::new_reset(key, 0, Some(segment.header.sequence.wrapping_add(1)));
-            let options = ClaimToken::new_ping(timestamp).encode_answer();
+            let reset = Envelope::new_reset(key, 0, Some(sequence.wrapping_add(1)));
             self.control.send_claim_packet(&self.config, reset, options);
         }
     }
@@ -103,12 +102,13 @@ impl Engine {
             .pings
             .handle_answer(now, sequence, echo);
         if let Some(ping) = ping.filter(|_| !segment.has_flag(RST)) {
-            self.control.reset_ping(&self.config, &ping);
+            self.control
+                .reset_syn(&self.config, ping.key, ping.sequence);
         }
         ping.is_some()
     }
 }
 
-fn remove_scope(address: SocketAddr) -> SocketAddr {
+pub(super) fn remove_scope(address: SocketAddr) -> SocketAddr {
     SocketAddr::new(address.ip(), address.port())
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 
-use crate::connection::{PingTable, PortMarkTable, Registry};
+use crate::connection::{FlowPingTable, PingTable, PortMarkTable, Registry};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
 use crate::timeouts::{RATIONED_PROBE_GAP_NS, RATIONED_PROBE_TIMEOUT_NS};
@@ -27,6 +27,7 @@ pub struct Directory {
     pub evicting_until: Nanos,
     pub port_marks: PortMarkTable,
     pub pings: PingTable,
+    pub flow_pings: FlowPingTable,
     /// By engine, the incarnations that its drain waits for.
     pub draining_peers: FxHashMap<usize, Vec<u64>>,
     last_stream: u64,
@@ -47,6 +48,7 @@ impl Directory {
             evicting_until: 0,
             port_marks: PortMarkTable::default(),
             pings: PingTable::default(),
+            flow_pings: FlowPingTable::default(),
             draining_peers: FxHashMap::default(),
             last_stream: 0,
             probes_blocked_until: 0,
@@ -59,6 +61,7 @@ impl Directory {
         !self.flows.contains_key(&key)
             && !self.streams.contains_key(&key)
             && !self.pings.has_key(key)
+            && !self.flow_pings.has_key(key)
     }
 
     /// Prefers the same port every time, so that a firewall which keeps half-open entries blocks no other.

@@ -21,6 +21,7 @@ mod messages;
 mod open_work;
 mod overload;
 mod receipts;
+mod repath;
 mod replies;
 mod sealing;
 mod shutdown;

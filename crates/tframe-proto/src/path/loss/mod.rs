@@ -27,6 +27,7 @@ use super::drain_rate::DrainRate;
 use crate::Nanos;
 use crate::collections::RecordId;
 use crate::driver::Class;
+use crate::timeouts::MAX_CATCH_UP_NS;
 use crate::wire::record::AckPolicy;
 
 #[derive(Default)]
@@ -60,6 +61,9 @@ pub struct Sender {
     loss_check_at: Nanos,
     /// When a round-trip sample last exceeded its limit.
     sample_limited_at: Nanos,
+    /// The short window does not grow before this time. A process that resumes from a pause submits what it
+    /// has missed at line rate, and a larger window would only queue that ahead of its peer's other senders.
+    short_growth_at: Nanos,
     scoreboard: Scoreboard,
     timer: ProbeTimer,
     /// Allocated at the first reordering, loss or congestion mark.
@@ -90,6 +94,7 @@ impl Sender {
             retransmitted_bytes: 0,
             loss_check_at: Nanos::MAX,
             sample_limited_at: 0,
+            short_growth_at: 0,
             scoreboard: Scoreboard::default(),
             timer: ProbeTimer::new(probe_allowance_ns),
             recovery: None,
@@ -282,12 +287,12 @@ impl Sender {
     #[inline(always)]
     fn release_span(&mut self, now: Nanos, span: &Span, mut release_record: impl FnMut(RecordId)) {
         let in_flight = self.scoreboard.get_in_flight(span.class) + span.length;
-        self.windows[span.class as usize].add_acknowledged(
-            span.length,
-            in_flight,
-            self.segment_size,
-            &self.rtt,
-        );
+        let window = &mut self.windows[span.class as usize];
+        if window.is_half_used(in_flight)
+            && (span.class == Class::Long || now >= self.short_growth_at)
+        {
+            window.add_acknowledged(span.length, self.segment_size, &self.rtt);
+        }
         if self.drain_rate.get_measured_bytes() > 0 && span.class == Class::Short {
             self.drained_bytes += span.length;
             if self.drained_bytes >= self.drain_rate.get_measured_bytes() {
@@ -315,6 +320,7 @@ impl Sender {
                 return;
             }
             self.sample_limited_at = now;
+            self.short_growth_at = now + (2 * sample).min(MAX_CATCH_UP_NS);
         }
         if ack_policy <= AckPolicy::Prompt || sample > self.rtt.get_smoothed() {
             self.rtt.add_sample(sample.min(max_sample));

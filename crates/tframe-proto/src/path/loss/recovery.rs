@@ -50,6 +50,7 @@ impl Sender {
             let (mut last_span, mut has_repair) = (None, false);
             while let Some(span) = self.scoreboard.remove_inside(range, self.segment_size) {
                 self.release_span(now, &span, &mut *release_record);
+                self.timer.is_unanswered = false;
                 let Recovery {
                     rack,
                     is_ordered,
@@ -114,6 +115,21 @@ impl Sender {
                 .get_first_span()
                 .is_some_and(|span| span.class == Class::Long)
             && self.scoreboard.get_in_flight(Class::Short) > 0
+    }
+
+    /// Returns whether the peer has acknowledged nothing since the last probe timeout.
+    #[inline(always)]
+    pub fn is_unanswered(&self) -> bool {
+        self.timer.is_unanswered
+    }
+
+    /// Retransmits the first segment now, without counting a timeout.
+    pub fn probe_first_segment(&mut self, now: Nanos) {
+        if let Some(span) = self.get_first_span().filter(|span| !span.is_waiting()) {
+            let end = span.position + u64::from(self.segment_size);
+            self.scoreboard.split_span(0, end, self.segment_size);
+            self.schedule_repair(now, 0, RepairCause::HeadProbe, false);
+        }
     }
 
     /// Returns whether data has been lost, and nothing above a hole has ever been reported.

@@ -78,7 +78,7 @@ impl RttEstimator {
 
     /// Returns the time after which an acknowledgment is late.
     #[inline(always)]
-    pub(super) fn get_upper_bound(&self) -> Nanos {
+    pub fn get_upper_bound(&self) -> Nanos {
         self.get_smoothed() + self.get_smoothed().max(4 * self.get_variation())
     }
 

@@ -26,6 +26,8 @@ pub struct ProbeTimer {
     timeout_count: u8,
     /// Timeouts, and other retransmissions of the first span, since `progress_at`.
     attempt_count: u8,
+    /// Whether no bytes have been acknowledged since the last timeout, not even above a hole.
+    pub is_unanswered: bool,
 }
 
 impl ProbeTimer {
@@ -39,6 +41,7 @@ impl ProbeTimer {
             backoff_exponent: 0,
             timeout_count: 0,
             attempt_count: 0,
+            is_unanswered: false,
         }
     }
 
@@ -86,6 +89,7 @@ impl ProbeTimer {
         self.progress_at = now;
         self.timeout_count = 0;
         self.attempt_count = 0;
+        self.is_unanswered = false;
     }
 
     /// Makes the timer expire at `deadline` or sooner.
@@ -105,6 +109,7 @@ impl ProbeTimer {
 
     pub fn record_timeout(&mut self) {
         self.record_attempt();
+        self.is_unanswered = true;
         self.timeout_count = self.timeout_count.saturating_add(1);
         self.backoff_exponent = (self.backoff_exponent + 1).min(MAX_BACKOFF_EXPONENT);
     }

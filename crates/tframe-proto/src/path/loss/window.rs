@@ -30,19 +30,14 @@ impl LossWindow {
         self.bytes
     }
 
-    /// Grows the window for `length` acknowledged bytes, if `in_flight` was at least half of it.
     #[inline(always)]
-    pub fn add_acknowledged(
-        &mut self,
-        length: u32,
-        in_flight: u32,
-        segment_size: u32,
-        rtt: &RttEstimator,
-    ) {
-        if 2 * in_flight < self.bytes {
-            return;
-        }
-        std::hint::cold_path();
+    pub fn is_half_used(&self, in_flight: u32) -> bool {
+        2 * in_flight >= self.bytes
+    }
+
+    /// Grows the window for `length` acknowledged bytes.
+    #[cold]
+    pub fn add_acknowledged(&mut self, length: u32, segment_size: u32, rtt: &RttEstimator) {
         let additive_growth = (length * segment_size).div_ceil(self.bytes);
         let growth = if self.is_slow_start {
             length
