@@ -1,9 +1,5 @@
 //! A map for the lookups by IPv4 address that every packet needs.
 
-use std::num::NonZeroU64;
-
-use rustc_hash::FxHashMap;
-
 /// An IPv4 address and up to two ports, in one register.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Ipv4Key(u64);
@@ -38,87 +34,111 @@ impl Ipv4Key {
     }
 }
 
-/// A hash map behind a direct-mapped cache. A hit reads one cache line, which can be prefetched
-/// and which consecutive addresses share.
+/// At most one slot in this many is used, so that few keys are not in their first slot.
+const SLOTS_PER_ENTRY: usize = 4;
+
+/// A hash map with linear probing. Most lookups read one cache line, which can be prefetched.
 #[derive(Debug)]
 pub struct Ipv4Map<V> {
     /// The length is 0 or a power of two.
-    slots: Vec<Option<(NonZeroU64, V)>>,
-    entries: FxHashMap<Ipv4Key, V>,
+    slots: Vec<Option<(Ipv4Key, V)>>,
+    /// Reduces a hash to an index.
+    shift: u32,
+    entry_count: usize,
 }
 
 impl<V> Default for Ipv4Map<V> {
     fn default() -> Self {
         Self {
             slots: Vec::new(),
-            entries: FxHashMap::default(),
+            shift: 0,
+            entry_count: 0,
         }
     }
 }
 
 impl<V: Copy> Ipv4Map<V> {
+    /// Fibonacci hashing, because the hosts of different racks often share the low bits of their addresses.
     #[inline(always)]
-    fn get_index(&self, key: Ipv4Key) -> usize {
-        key.0.wrapping_add((key.0 >> 48) * 0x9e37_79b1) as usize & self.slots.len().wrapping_sub(1)
+    fn get_first_index(&self, key: Ipv4Key) -> usize {
+        (key.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> self.shift) as usize
+    }
+
+    #[inline(always)]
+    fn get_next_index(&self, index: usize) -> usize {
+        (index + 1) & (self.slots.len() - 1)
+    }
+
+    /// Returns the index of `key` and its value, or the index of the free slot at which the search ends.
+    #[inline(always)]
+    fn find_slot(&self, key: Ipv4Key) -> (usize, Option<V>) {
+        let mut index = self.get_first_index(key);
+        while let Some(&Some((other, value))) = self.slots.get(index) {
+            if other == key {
+                return (index, Some(value));
+            }
+            index = self.get_next_index(index);
+        }
+        (index, None)
     }
 
     #[inline(always)]
     pub(crate) fn prefetch_slot(&self, key: Ipv4Key) {
-        super::prefetch_element(&self.slots, self.get_index(key));
+        super::prefetch_element(&self.slots, self.get_first_index(key));
     }
 
     /// Returns the value of `key`.
     #[inline(always)]
     pub fn get(&self, key: Ipv4Key) -> Option<V> {
-        match self.slots.get(self.get_index(key)) {
-            Some(&Some((cached_key, value))) if cached_key.get() == key.0 => Some(value),
-            _ => self.get_uncached(key),
-        }
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn get_uncached(&self, key: Ipv4Key) -> Option<V> {
-        self.entries.get(&key).copied()
+        self.find_slot(key).1
     }
 
     /// Sets the value of `key` and returns the previous one.
     pub fn insert(&mut self, key: Ipv4Key, value: V) -> Option<V> {
-        if self.entries.len() >= self.slots.len() {
-            self.slots = vec![None; (self.entries.len() + 1).next_power_of_two()];
-            let entries = std::mem::take(&mut self.entries);
-            entries
-                .iter()
-                .for_each(|(&key, &value)| self.fill_slot(key, value));
-            self.entries = entries;
+        if SLOTS_PER_ENTRY * self.entry_count >= self.slots.len() {
+            let length = (2 * self.slots.len()).max(SLOTS_PER_ENTRY);
+            self.shift = u64::BITS - length.ilog2();
+            let entries = std::mem::replace(&mut self.slots, vec![None; length]);
+            (entries.into_iter().flatten()).for_each(|entry| _ = self.fill_slot(entry));
         }
-        self.fill_slot(key, value);
-        self.entries.insert(key, value)
+        let previous = self.fill_slot((key, value));
+        self.entry_count += usize::from(previous.is_none());
+        previous
     }
 
-    fn fill_slot(&mut self, key: Ipv4Key, value: V) {
-        let index = self.get_index(key);
-        self.slots[index] = NonZeroU64::new(key.0).map(|key| (key, value));
+    fn fill_slot(&mut self, entry: (Ipv4Key, V)) -> Option<V> {
+        let (index, previous) = self.find_slot(entry.0);
+        self.slots[index] = Some(entry);
+        previous
     }
 
     /// Removes `key` and returns its value.
     pub fn remove(&mut self, key: Ipv4Key) -> Option<V> {
-        let index = self.get_index(key);
-        self.slots
-            .get_mut(index)?
-            .take_if(|slot| slot.0.get() == key.0);
-        self.entries.remove(&key)
+        let (mut index, value) = self.find_slot(key);
+        let value = value?;
+        self.slots[index] = None;
+        self.entry_count -= 1;
+        // The search for each of the following entries may pass the emptied slot.
+        loop {
+            index = self.get_next_index(index);
+            let Some(entry) = self.slots[index].take() else {
+                return Some(value);
+            };
+            self.fill_slot(entry);
+        }
     }
 
     /// Removes all keys.
     pub fn clear(&mut self) {
         self.slots.fill(None);
-        self.entries.clear();
+        self.entry_count = 0;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rustc_hash::FxHashMap;
+
     use super::*;
 
     proptest::proptest! {
