@@ -10,41 +10,43 @@ const MAX_ARRAY_RANGES: usize = 512;
 /// Below this many, the ranges return to the array, which does not allocate.
 const MIN_TREE_RANGES: usize = MAX_ARRAY_RANGES / 4;
 
-/// Either `array` or `tree` is empty.
+/// The highest numbers are kept apart, so that a number which extends them costs one comparison and one store.
 #[derive(Default)]
 pub struct NumberSet {
-    array: RangeSet,
-    /// The start of each range, by its end.
-    tree: BTreeMap<u64, u64>,
-    number_count: u64,
+    /// It starts at the end of `merged`.
+    run: Range<u64>,
+    /// That of `merged`. The run extends its last range, or its prefix.
+    range_count: usize,
+    merged: Option<Box<MergedSet>>,
 }
 
 impl NumberSet {
     #[inline(always)]
     pub fn get_number_count(&self) -> u64 {
-        self.number_count
+        (self.merged.as_ref()).map_or(0, |set| set.number_count) + (self.run.end - self.run.start)
     }
 
     /// Returns the number after the highest one.
     pub fn get_end(&self) -> u64 {
-        (self.tree.last_key_value()).map_or(self.array.get_end(), |(&end, _)| end)
+        self.run.end
     }
 
     #[inline(always)]
     pub fn get_range_count(&self) -> usize {
-        self.array.get_ranges().len() + self.tree.len()
+        self.range_count
     }
 
     #[inline(always)]
     pub fn contains(&self, number: u64) -> bool {
-        self.array.contains(number)
-            || (!self.tree.is_empty() && self.find_gap(number..number + 1).is_none())
+        number < self.run.end
+            && (number >= self.run.start
+                || (self.merged.as_ref()).is_some_and(|set| set.contains(number)))
     }
 
     /// Returns whether the set has fewer than `max_ranges`, or inserting `numbers` would add none.
     #[inline(always)]
     pub fn has_room(&self, numbers: Range<u64>, max_ranges: usize) -> bool {
-        self.get_range_count() < max_ranges || numbers.start == 0 || {
+        self.range_count < max_ranges || numbers.start == 0 || {
             let neighbours = numbers.start - 1..numbers.end + 1;
             self.find_gap(neighbours.clone()) != Some(neighbours)
         }
@@ -52,7 +54,71 @@ impl NumberSet {
 
     /// Returns the first run of absent numbers in `numbers`.
     #[inline(never)]
-    pub fn find_gap(&self, mut numbers: Range<u64>) -> Option<Range<u64>> {
+    pub fn find_gap(&self, numbers: Range<u64>) -> Option<Range<u64>> {
+        let merged = self
+            .merged
+            .as_ref()
+            .filter(|_| numbers.start < self.run.start);
+        let gap =
+            merged.and_then(|set| set.find_gap(numbers.start..numbers.end.min(self.run.start)));
+        gap.or(Some(numbers.start.max(self.run.end)..numbers.end).filter(|gap| !gap.is_empty()))
+    }
+
+    #[inline(always)]
+    pub fn insert(&mut self, numbers: Range<u64>) {
+        if (self.run.start..=self.run.end).contains(&numbers.start) {
+            self.run.end = self.run.end.max(numbers.end);
+        } else {
+            self.update_merged(|set| set.insert(numbers));
+        }
+    }
+
+    pub fn remove(&mut self, number: u64) {
+        self.update_merged(|set| set.remove(number));
+    }
+
+    /// Fills the gaps between `count` ranges of a large set, from the one at `first_index`.
+    pub fn join_ranges(&mut self, first_index: usize, count: usize) {
+        self.update_merged(|set| set.join_ranges(first_index, count));
+    }
+
+    /// Calls `update` with all numbers.
+    #[inline(never)]
+    fn update_merged(&mut self, update: impl FnOnce(&mut MergedSet)) {
+        let set = self.merged.get_or_insert_default();
+        set.insert(self.run.clone());
+        update(set);
+        (self.run, self.range_count) = (set.get_end()..set.get_end(), set.get_range_count());
+    }
+}
+
+/// Either `array` or `tree` is empty.
+#[derive(Default)]
+struct MergedSet {
+    array: RangeSet,
+    /// The start of each range, by its end.
+    tree: BTreeMap<u64, u64>,
+    number_count: u64,
+}
+
+impl MergedSet {
+    fn get_end(&self) -> u64 {
+        (self.tree.last_key_value()).map_or(self.array.get_end(), |(&end, _)| end)
+    }
+
+    #[inline(always)]
+    fn get_range_count(&self) -> usize {
+        self.array.get_ranges().len() + self.tree.len()
+    }
+
+    #[inline(never)]
+    fn contains(&self, number: u64) -> bool {
+        self.array.contains(number)
+            || (!self.tree.is_empty() && self.find_gap(number..number + 1).is_none())
+    }
+
+    #[inline(never)]
+    fn find_gap(&self, mut numbers: Range<u64>) -> Option<Range<u64>> {
         for (&end, &start) in self.tree.range(numbers.start..) {
             if start > numbers.start {
                 numbers.end = numbers.end.min(start);
@@ -64,7 +130,7 @@ impl NumberSet {
     }
 
     #[inline(always)]
-    pub fn insert(&mut self, numbers: Range<u64>) {
+    fn insert(&mut self, numbers: Range<u64>) {
         if numbers.start == self.array.get_end() && self.tree.is_empty() {
             self.number_count += numbers.end - numbers.start;
             self.array.insert(numbers);
@@ -75,7 +141,7 @@ impl NumberSet {
 
     #[inline(never)]
     fn merge_range(&mut self, numbers: Range<u64>) {
-        let (previous_count, mut start) = (self.get_number_count(), numbers.start);
+        let (previous_count, mut start) = (self.number_count, numbers.start);
         while let Some(gap) = self.find_gap(start..numbers.end) {
             self.number_count += gap.end - gap.start;
             start = gap.end;
@@ -90,7 +156,7 @@ impl NumberSet {
         self.limit_array();
     }
 
-    pub fn remove(&mut self, number: u64) {
+    fn remove(&mut self, number: u64) {
         if !self.contains(number) {
             return;
         }
@@ -104,8 +170,7 @@ impl NumberSet {
         self.tree.extend(parts.filter(|(end, start)| start < end));
     }
 
-    /// Fills the gaps between `count` ranges of a large set, from the one at `first_index`.
-    pub fn join_ranges(&mut self, first_index: usize, count: usize) {
+    fn join_ranges(&mut self, first_index: usize, count: usize) {
         let mut ends = self.tree.keys().copied().skip(first_index).take(count);
         if let (Some(start), Some(end)) = (ends.next(), ends.next_back()) {
             self.merge_range(start..end);
@@ -141,6 +206,33 @@ impl NumberSet {
 mod tests {
     use super::*;
 
+    proptest::proptest! {
+        #[test]
+        fn run_at_the_end_agrees_with_a_bitmap(steps in proptest::collection::vec((0u64..7, 0u64..3, 0u8..8), 0..60)) {
+            let (mut set, mut expected) = (NumberSet::default(), [false; 300]);
+            for (offset, length, operation) in steps {
+                let start = (set.get_end() + offset).saturating_sub(4);
+                if operation == 0 {
+                    set.remove(start);
+                    expected[start as usize] = false;
+                } else {
+                    set.insert(start..start + length);
+                    expected[start as usize..(start + length) as usize].fill(true);
+                }
+                let is_absent = |number: &u64| !expected[*number as usize];
+                let range_count = expected.windows(2).filter(|pair| !pair[0] && pair[1]).count();
+                let number_count = (0..300).filter(|number| !is_absent(number)).count() as u64;
+                assert_eq!((set.get_range_count(), set.get_number_count()), (range_count, number_count));
+                for start in 0..set.get_end() + 2 {
+                    let gap = (start..start + 4).find(is_absent).map(|first| {
+                        first..first + (first..start + 4).take_while(is_absent).count() as u64
+                    });
+                    assert_eq!((set.contains(start), set.find_gap(start..start + 4)), (!is_absent(&start), gap));
+                }
+            }
+        }
+    }
+
     #[test]
     fn agrees_with_a_bitmap_in_both_representations() {
         const END: u64 = 20_000;
@@ -160,12 +252,13 @@ mod tests {
             });
             assert_eq!(set.find_gap(start..start + 50), gap);
             assert_eq!(set.contains(start), expected[start as usize]);
-            assert!(set.array.get_ranges().len() <= MAX_ARRAY_RANGES);
-            has_used_tree |= !set.tree.is_empty();
+            let merged = set.merged.get_or_insert_default();
+            assert!(merged.array.get_ranges().len() <= MAX_ARRAY_RANGES);
+            has_used_tree |= !merged.tree.is_empty();
         }
         let expected_count = expected.iter().filter(|is_present| **is_present).count();
         assert_eq!(set.get_number_count(), expected_count as u64);
-        assert!(has_used_tree && set.tree.is_empty());
+        assert!(has_used_tree && set.merged.unwrap().tree.is_empty());
     }
 
     #[test]
@@ -182,7 +275,7 @@ mod tests {
             for other in number.saturating_sub(2)..END.min(number + 3) {
                 assert_eq!(set.contains(other), expected[other as usize]);
             }
-            has_used_tree |= !set.tree.is_empty();
+            has_used_tree |= set.merged.as_ref().is_some_and(|set| !set.tree.is_empty());
         }
         assert!(has_used_tree);
         assert_eq!((set.get_number_count(), set.get_range_count()), (0, 0));
