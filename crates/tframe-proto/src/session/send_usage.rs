@@ -44,6 +44,13 @@ impl SendUsage {
         self.0[usize::from(is_reply)][usize::from(is_long)] -= amount;
     }
 
+    /// Returns a number of short messages such that `has_room` holds while the peer's and the total
+    /// ones together are fewer.
+    pub(super) fn compute_safe_count(limits: &Limits) -> usize {
+        let reserve = limits.short_messages / SHORT_RESERVE_DIVISOR;
+        (limits.short_messages - reserve).min(limits.short_messages_per_peer)
+    }
+
     /// Returns whether a peer with this usage may get another message of `length` bytes.
     ///
     /// A peer may use no more than is still free. Each dead peer halves that, so within the reserve
