@@ -7,7 +7,6 @@
 use super::handler::{Handler, Recipient};
 use crate::collections::{Ipv4Key, prefetch_value};
 use crate::engine::{Engine, Route};
-use crate::path::Path;
 use crate::wire::packet::Segment;
 use crate::{Nanos, ReceivedPacket};
 
@@ -57,30 +56,47 @@ impl Engine {
                 self.balancer.meter.prefetch_subflow(index);
                 self.delivery.send_budget.prefetch_usage(index);
             }
-            if let Some(subflow) = self.data.subflows.get(new_indices[get_slot(QUEUE_STAGE)]) {
-                subflow.session.prefetch_queues();
-                if recipient.handler.is_none() {
-                    subflow.prefetch_identity();
-                    self.delivery
-                        .events
-                        .get_inbound()
-                        .prefetch_peer(subflow.id.index);
-                }
-            }
-            if let Some(subflow) = self.data.subflows.get(new_indices[get_slot(RECORD_STAGE)])
-                && let Some(flow) = subflow.session.get_path().and_then(Path::get_flow)
-            {
-                flow.prefetch_first_record(&self.data.records);
-            }
+            self.prefetch_queues(
+                new_indices[get_slot(QUEUE_STAGE)],
+                recipient.handler.is_none(),
+            );
+            self.prefetch_record(new_indices[get_slot(RECORD_STAGE)]);
             let slot = get_slot(PIPELINE_LENGTH - 1);
             count += 1;
             if count >= PIPELINE_LENGTH {
                 self.receive_subflow_packet(now, indices[slot], &pipeline[slot], &mut recipient);
             }
         }
+        // An engine that keeps up has batches of a few packets, which all end before these stages.
+        for position in count.saturating_sub(QUEUE_STAGE)..count {
+            let index = new_indices[position % PIPELINE_LENGTH];
+            self.prefetch_queues(index, recipient.handler.is_none());
+        }
+        for position in count.saturating_sub(RECORD_STAGE)..count {
+            self.prefetch_record(new_indices[position % PIPELINE_LENGTH]);
+        }
         for position in count.saturating_sub(PIPELINE_LENGTH - 1)..count {
             let slot = position % PIPELINE_LENGTH;
             self.receive_subflow_packet(now, indices[slot], &pipeline[slot], &mut recipient);
+        }
+    }
+
+    /// Starts to load the queues of the subflow at `index`, and if `is_queued` what its event needs.
+    #[inline(always)]
+    fn prefetch_queues(&self, index: u32, is_queued: bool) {
+        if let Some(subflow) = self.data.subflows.get(index) {
+            subflow.session.prefetch_queues();
+            if is_queued {
+                subflow.prefetch_identity();
+                self.delivery.events.get_inbound().prefetch_peer(index);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_record(&self, index: u32) {
+        if let Some(flow) = self.data.get_flow(index) {
+            flow.prefetch_first_record(&self.data.records);
         }
     }
 
