@@ -15,6 +15,9 @@ mod config;
 mod credentials;
 mod exchange;
 #[cfg(feature = "issuer")]
+#[doc(hidden)]
+pub mod fuzzing;
+#[cfg(feature = "issuer")]
 mod issuer;
 mod pem;
 mod policy;
