@@ -7,12 +7,14 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::{digest, hkdf};
+use tframe_aead::NONCE_BYTES;
 use zeroize::Zeroizing;
 
+use crate::collections::prefetch_bytes;
+
 /// Length of the authentication tag that ends each sealed unit.
-pub const MAC_BYTES: usize = 16;
+pub const MAC_BYTES: usize = tframe_aead::TAG_BYTES;
 
 const SECRET_BYTES: usize = 32;
 const MAX_KEY_BYTES: usize = 32;
@@ -38,7 +40,7 @@ pub enum CipherSuite {
 /// Sees every encryption of a path, so that a test can detect a repeated nonce.
 pub trait SealObserver: Send + Sync {
     /// Reports that the key whose SHA-256 hash is `key_hash` produced `mac` with `nonce`.
-    fn record_seal(&self, key_hash: [u8; 32], nonce: [u8; NONCE_LEN], mac: Mac);
+    fn record_seal(&self, key_hash: [u8; 32], nonce: [u8; NONCE_BYTES], mac: Mac);
 }
 
 #[derive(Clone)]
@@ -131,9 +133,20 @@ pub struct Ciphers {
     pub opener: Opener,
 }
 
+impl Ciphers {
+    /// Starts to load the current key of each direction.
+    #[inline(always)]
+    pub fn prefetch_keys(&self) {
+        for keys in [&self.opener.keys, &self.sealer.keys] {
+            let context = keys.oldest_key.aead.get_context();
+            prefetch_bytes(context.cast(), size_of::<tframe_aead::Context>());
+        }
+    }
+}
+
 /// One generation's key.
 struct Key {
-    aead: LessSafeKey,
+    aead: tframe_aead::Key,
     /// In the low 96 bits.
     iv: Zeroizing<u128>,
     observer: Option<Box<KeyObserver>>,
@@ -151,28 +164,27 @@ struct ExpansionLength;
 
 impl hkdf::KeyType for ExpansionLength {
     fn len(&self) -> usize {
-        MAX_KEY_BYTES + NONCE_LEN + SECRET_BYTES
+        MAX_KEY_BYTES + NONCE_BYTES + SECRET_BYTES
     }
 }
 
 impl Key {
     /// Returns the key of `secret`, and replaces that with the next generation's.
     fn derive_next(secret: &mut Secret, settings: &KeySettings) -> Self {
-        let mut output = Zeroizing::new([0; MAX_KEY_BYTES + NONCE_LEN + SECRET_BYTES]);
+        let mut output = Zeroizing::new([0; MAX_KEY_BYTES + NONCE_BYTES + SECRET_BYTES]);
         hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, &**secret)
             .expand(&[KEY_LABEL], ExpansionLength)
             .and_then(|material| material.fill(&mut *output))
             .expect("the length is within HKDF's limit");
         let (key, rest) = output.split_at(MAX_KEY_BYTES);
-        let (iv, next_secret) = rest.split_at(NONCE_LEN);
+        let (iv, next_secret) = rest.split_at(NONCE_BYTES);
         secret.copy_from_slice(next_secret);
-        let algorithm = match settings.suite {
-            CipherSuite::Aes128Gcm => &aead::AES_128_GCM,
-            CipherSuite::Aes256Gcm => &aead::AES_256_GCM,
+        let key = match settings.suite {
+            CipherSuite::Aes128Gcm => &key[..16],
+            CipherSuite::Aes256Gcm => key,
         };
-        let key = &key[..algorithm.key_len()];
         Self {
-            aead: LessSafeKey::new(UnboundKey::new(algorithm, key).expect("the length is valid")),
+            aead: tframe_aead::Key::new(key),
             iv: Zeroizing::new((iv.iter()).fold(0, |value, &byte| value << 8 | u128::from(byte))),
             observer: (settings.observer.clone())
                 .map(|observer| Box::new((observer, compute_hash(key)))),
@@ -180,7 +192,7 @@ impl Key {
     }
 
     #[inline(always)]
-    fn build_nonce(&self, position: u64) -> [u8; NONCE_LEN] {
+    fn build_nonce(&self, position: u64) -> [u8; NONCE_BYTES] {
         let [_, _, _, _, nonce @ ..] = (*self.iv ^ u128::from(position)).to_be_bytes();
         nonce
     }
@@ -189,30 +201,17 @@ impl Key {
     #[inline(always)]
     fn seal(&self, position: u64, aad: &[u8], plaintext: &[u8], output: &mut Vec<u8>) -> Mac {
         let nonce = self.build_nonce(position);
-        self.aead
-            .seal_out_of_place_append(
-                Nonce::assume_unique_for_key(nonce),
-                Aad::from(aad),
-                plaintext,
-                &[],
-                output,
-            )
-            .expect("a unit is within AES-GCM's length limit");
-        let mac = *output.last_chunk().expect("a MAC was appended");
-        self.report_seal(nonce, mac)
+        self.report_seal(nonce, self.aead.seal_append(&nonce, aad, plaintext, output))
     }
 
     fn seal_in_place(&self, position: u64, aad: &[u8], data: &mut [u8]) -> Mac {
         let nonce = self.build_nonce(position);
-        let tag = (self.aead)
-            .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(aad), data)
-            .expect("a unit is within AES-GCM's length limit");
-        self.report_seal(nonce, tag.as_ref().try_into().expect("a tag is a MAC"))
+        self.report_seal(nonce, self.aead.seal_in_place(&nonce, aad, data))
     }
 
     /// Returns `mac`.
     #[inline(always)]
-    fn report_seal(&self, nonce: [u8; NONCE_LEN], mac: Mac) -> Mac {
+    fn report_seal(&self, nonce: [u8; NONCE_BYTES], mac: Mac) -> Mac {
         if let Some((observer, key_hash)) = self.observer.as_deref() {
             std::hint::cold_path();
             observer.record_seal(*key_hash, nonce, mac);
@@ -370,10 +369,12 @@ impl Opener {
     ) -> bool {
         let is_authentic = self.failure_count < MAX_FAILURE_COUNT
             && self.keys.get_key(position).is_some_and(|key| {
-                let nonce = Nonce::assume_unique_for_key(key.build_nonce(position));
-                (key.aead)
-                    .open_separate_gather(nonce, Aad::from(aad), ciphertext, mac, plaintext)
-                    .is_ok()
+                (key.aead).open(
+                    &key.build_nonce(position),
+                    aad,
+                    (ciphertext, mac),
+                    plaintext,
+                )
             });
         self.failure_count += u64::from(!is_authentic);
         is_authentic
