@@ -15,6 +15,7 @@ pub const RECOVERY_NS: u64 = 1000 * MILLISECOND;
 const STALL_NS: u64 = RECOVERY_NS + 500 * MILLISECOND;
 /// A message with a shorter timeout may fail for any reason.
 const LONG_TIMEOUT_NS: u64 = 4000 * MILLISECOND;
+const SHORT_BYTES: u32 = 1024;
 /// Hosts 2, 4 and 5, and the balancer itself.
 const BALANCER_HOSTS: u8 = 0b111_0100;
 
@@ -267,7 +268,16 @@ impl Liveness<'_> {
             .next()
             .is_some();
         let is_explained = match reason {
-            Reason::Backpressure => is_refusal || history.expectations.is_overloaded,
+            // An engine's refusal in overload, which loss can cause, reaches its sender as an outcome.
+            Reason::Backpressure => {
+                let is_refusable = send.value.length <= SHORT_BYTES
+                    && send.value.role != Role::Reply
+                    && !send.value.waits_for_capacity
+                    && message.get_delivery() == Some(Delivery::No);
+                is_refusal
+                    || history.expectations.is_overloaded
+                    || is_refusable && follows_disruption
+            }
             Reason::Unreachable => send.value.is_fail_fast && follows_disruption,
             Reason::ReplyFailed => request.abandon_ns.is_some(),
             // `check_safety` covers it.
