@@ -71,6 +71,14 @@ SCENARIOS = {
         process_faults=("pause", "kill"),
         fault_gap_s=10,
     ),
+    "path_changes": Scenario(
+        network_faults=(*["black_hole"] * 4, "flush", "one_way", "loss"),
+        process_faults=("kill", "pause", "drain", "move"),
+        long_per_100k=200,
+        has_balancer=True,
+        daemon_hosts=(1,),
+        fault_gap_s=8,
+    ),
     "replicas": Scenario(messages_per_second=500, replica_calls_per_second=2000, slow_reply_ms=300),
     "proxies": Scenario(
         streams_per_second=50, has_proxies=True, process_faults=("kill", "pause"), fault_gap_s=6

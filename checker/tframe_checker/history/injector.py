@@ -234,7 +234,8 @@ class NetworkInjector(Injector):
     def inject_black_hole(self) -> None:
         """Drops an eighth of all 4-tuples, like a failed spine link. Only its start may delay messages."""
         fields, seed = "ip saddr . ip daddr . tcp sport . tcp dport", self.generator.randrange(1 << 32)
-        self._impair_packets(f"jhash {fields} mod 8 seed {seed} == 0 drop", is_block=True)
+        with self.fleet.log_disruption(*ALL_HOSTS, is_partial=True):
+            self._impair_packets(f"jhash {fields} mod 8 seed {seed} == 0 drop", is_block=True)
 
     def inject_loss(self) -> None:
         self._impair_packets(f"numgen random mod 100 < {self.generator.choice([1, 5, 30])} drop")

@@ -84,6 +84,9 @@ pub struct Disruption {
     /// A bit for each host.
     pub hosts: u8,
     pub ends_sessions: bool,
+    /// Whether only some 4-tuples were affected. That can fail a dial, but excuses no stall.
+    #[serde(default)]
+    pub is_partial: bool,
 }
 
 #[derive(Clone)]
@@ -524,6 +527,7 @@ impl History {
                         end,
                         hosts,
                         ends_sessions,
+                        is_partial: false,
                     }),
                 );
         }

@@ -175,6 +175,7 @@ impl Liveness<'_> {
         });
         let mut intervals: Vec<_> = self
             .list_disruptions(exchange, start, end)
+            .filter(|each| !each.is_partial)
             .map(|each| (each.start, each.end))
             .chain(application_delay)
             .collect();
