@@ -79,6 +79,9 @@ SCENARIOS = {
         daemon_hosts=(1,),
         fault_gap_s=8,
     ),
+    "rotations": replace(
+        NO_FAULTS, rotates_credentials=True, daemon_hosts=(1,), tcp_only_host=5, forbids_fallback=False
+    ),
     "replicas": Scenario(messages_per_second=500, replica_calls_per_second=2000, slow_reply_ms=300),
     "proxies": Scenario(
         streams_per_second=50, has_proxies=True, process_faults=("kill", "pause"), fault_gap_s=6

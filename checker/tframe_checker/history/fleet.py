@@ -17,6 +17,7 @@ import orjson
 from ..daemon import DPDK_CONFIG, Daemon, move_address_to_tap
 from ..lab import Lab
 from ..network import DESTINATION_NAT_HOOK, HOST_INTERFACE, PORT, SOURCE_NAT_HOOK
+from .credentials import RotatingCredentials
 from .proxy import Proxy
 from .scenario import HOST_COUNT, PROFILES, Scenario
 
@@ -150,6 +151,9 @@ class Fleet:
             forbids_unknown=scenario.forbids_unknown,
             is_overloaded=scenario.is_overloaded,
         )
+        self.credentials = RotatingCredentials(self.directory) if scenario.rotates_credentials else None
+        if self.credentials:
+            lab.cluster.tls_settings = self.credentials.settings
         self.network = lab.create_network(HOST_COUNT)
         self._configure_addresses()
         self.daemons = {host: self._start_daemon(host) for host in scenario.daemon_hosts}
@@ -191,7 +195,7 @@ class Fleet:
         addresses = {
             each: f"10.{88 + (each == FORWARDED_HOST)}.{each}.2:{PORT}" for each in range(HOST_COUNT)
         }
-        config = f'spin_us = 0\nname = "n{host}"\n'
+        config = f'{self.lab.cluster.tls_settings}spin_us = 0\nname = "n{host}"\n'
         if host == FORWARDED_HOST:
             config += f'advertised_address = "{addresses[host]}"\n'
         targets = [address for each, address in addresses.items() if each not in (host, MASQUERADED_HOST)]

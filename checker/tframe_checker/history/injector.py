@@ -253,6 +253,12 @@ class NetworkInjector(Injector):
         self._impair_packets(f"{FRAMED} numgen random mod 100 < 3 tcp window set {window}")
 
 
+class CredentialInjector(Injector):
+    def inject_rotate_root(self) -> None:
+        assert self.fleet.credentials
+        self.fleet.credentials.rotate_root()
+
+
 class BalancerInjector(Injector):
     """A removed backend owns the virtual address until that address's conntrack entries are deleted."""
 
@@ -310,6 +316,7 @@ def inject_faults(fleet: Fleet) -> None:
             (NetworkInjector(fleet, "network", index), scenario.network_faults, gap_s / 5)
             for index in range(NETWORK_THREAD_COUNT)
         ),
+        (CredentialInjector(fleet, "credentials", 0), ("rotate_root",) if fleet.credentials else (), 0.1),
         *([(balancer, ("move_backends",), gap_s / 3)] if balancer else []),
     ]
     time.sleep(3)

@@ -38,6 +38,8 @@ class Scenario:
     has_fencing_tokens: bool = False
     # Lets each `Endpoint` choose between one and four engines.
     scales_engines: bool = False
+    # Requires TLS, and replaces the root and all certificates again and again.
+    rotates_credentials: bool = False
     anonymous_host: int | None = None
     tcp_only_host: int | None = None
     daemon_hosts: tuple[int, ...] = ()
