@@ -82,6 +82,14 @@ SCENARIOS = {
     "rotations": replace(
         NO_FAULTS, rotates_credentials=True, daemon_hosts=(1,), tcp_only_host=5, forbids_fallback=False
     ),
+    "shards": Scenario(
+        alternates_threads=True,
+        messages_per_second=5000,
+        slow_reply_ms=500,
+        late_read_ms=2000,
+        process_faults=("kill", "pause", "pause", "drain", "stale_resume"),
+        fault_gap_s=8,
+    ),
     "replicas": Scenario(messages_per_second=500, replica_calls_per_second=2000, slow_reply_ms=300),
     "proxies": Scenario(
         streams_per_second=50, has_proxies=True, process_faults=("kill", "pause"), fault_gap_s=6

@@ -2,6 +2,7 @@
 
 import dataclasses
 import mmap
+import os
 import signal
 import subprocess
 import threading
@@ -80,6 +81,9 @@ class Node:
             settings["silence_timeout_s"] = 120
         if daemon:
             settings["daemon"] = str(daemon.socket_path)
+        elif interface == "endpoint" and scenario.alternates_threads:
+            cores = sorted(os.sched_getaffinity(0))
+            settings["cores"] = [cores[self.host % len(cores)]]
         elif interface == "endpoint":
             settings |= {"max_engines": 4} if scenario.scales_engines else {"engines": engine_count}
         else:

@@ -8,10 +8,11 @@ use std::time::Duration;
 use tframe::{Endpoint, Received, SendError};
 use tokio::time::{sleep, timeout};
 
+use super::alternator::Alternator;
 use super::replicas::run_replica_calls;
-use super::workload::{Generator, Request};
+use super::workload::{Generator, Request, get_max_batch_ns};
 use super::{DRAIN_TIMEOUT, Node, take_change};
-use crate::record::{REPLY_BIT, Role, Step, read_clock};
+use crate::record::{MILLISECOND, REPLY_BIT, Role, Step, read_clock};
 
 /// Returns the output of `future`, and a clock reading that precedes its last poll.
 pub async fn await_timed<T>(future: impl Future<Output = T>) -> (T, u64) {
@@ -167,6 +168,7 @@ pub async fn run_endpoint(node: &'static Node, endpoint: Endpoint, mut random: f
     }
     let (control, mut generator) = (node.get_control(), Generator::new(node, random, 1));
     let (mut reconnect_count, mut forces_tcp) = (control.reconnect_count.load(Relaxed), 0);
+    let mut alternator = node.options.alternates_threads.then(Alternator::new);
     while !node.is_terminated.load(Relaxed) {
         if take_change(&control.reconnect_count, &mut reconnect_count).is_some() {
             endpoint.reconnect_all();
@@ -177,14 +179,21 @@ pub async fn run_endpoint(node: &'static Node, endpoint: Endpoint, mut random: f
         let now = read_clock();
         while let Some(request) = generator.take_request(now) {
             let endpoint = endpoint.clone();
-            tokio::spawn(async move {
+            let task = async move {
                 if let Err(error) = run_request(node, endpoint, &request).await {
                     node.record_refusal(request.id, error);
                 }
                 node.workload.end_send(request.submission.host);
-            });
+            };
+            match &mut alternator {
+                Some(alternator) => alternator.start_task(Box::pin(task)),
+                None => drop(tokio::spawn(task)),
+            }
         }
-        sleep(Duration::from_millis(1)).await;
+        let interval_ns = alternator
+            .as_ref()
+            .map_or(MILLISECOND, |_| get_max_batch_ns(node));
+        sleep(Duration::from_nanos(interval_ns)).await;
     }
     endpoint.shut_down(DRAIN_TIMEOUT).await;
     // The other tasks record their outcomes meanwhile.

@@ -1,5 +1,6 @@
 //! One process, which is both a client and a server.
 
+mod alternator;
 mod endpoint;
 mod grpc;
 mod poller;
@@ -64,6 +65,7 @@ pub struct Options {
     anonymous_host: Option<u8>,
     has_client_faults: bool,
     has_variety: bool,
+    alternates_threads: bool,
     has_slow_readers: bool,
     has_balancer: bool,
 }

@@ -69,6 +69,15 @@ pub struct Response {
     length: usize,
 }
 
+/// Returns for how long due requests accumulate before they are skipped.
+pub fn get_max_batch_ns(node: &Node) -> u64 {
+    (if node.options.alternates_threads {
+        30
+    } else {
+        10
+    }) * MILLISECOND
+}
+
 /// Draws the requests of one thread.
 pub struct Generator {
     node: &'static Node,
@@ -100,7 +109,7 @@ impl Generator {
         if super::take_change(&control.burst, &mut self.burst).is_some() {
             self.burst_remainder = node.options.burst_count / self.thread_count;
         }
-        self.next_send_ns = self.next_send_ns.max(now - 10 * MILLISECOND);
+        self.next_send_ns = self.next_send_ns.max(now - get_max_batch_ns(node));
         while self.next_send_ns < now && control.is_sending.load(Relaxed) != 0 {
             let is_burst = self.burst_remainder > 0;
             let multiplier = if is_burst {
