@@ -40,7 +40,7 @@ class Scenario:
     scales_engines: bool = False
     # Requires TLS, and replaces the root and all certificates again and again.
     rotates_credentials: bool = False
-    # Pins each `Endpoint`'s one engine, and submits batches from two threads in turn, so that it opens shards.
+    # Pins each `Endpoint`'s engine, and submits from two threads in turn, so that it opens shards.
     alternates_threads: bool = False
     anonymous_host: int | None = None
     tcp_only_host: int | None = None
