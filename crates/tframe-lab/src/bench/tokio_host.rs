@@ -1,6 +1,6 @@
 //! Host 0 of the rig as most services are written: an [`Endpoint`], and tasks on a multi-thread tokio runtime.
 //!
-//! Each call awaits its reply in a task of its own. Tokio's timers tick in milliseconds, so the
+//! Each call is made and awaited in a task of its own. Tokio's timers tick in milliseconds, so the
 //! tasks that follow the schedule yield instead of sleeping.
 
 use std::cell::Cell;
@@ -15,14 +15,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use crossbeam_utils::CachePadded;
-use tframe::Endpoint;
+use tframe::{Call, Endpoint, Receipt, SendError};
 use tframe_fabric::Network;
 use tframe_io::get_time;
 use tokio::runtime::Runtime;
 use tokio::task::yield_now;
 
 use super::control::{Command, HostConfig, Progress};
-use super::load::{self, LoopResponse, LoopResult, SEND_BATCH, VERIFY_BYTES};
+use super::load::{self, LoopResponse, LoopResult, VERIFY_BYTES};
 use super::owners::ScheduleShare;
 use super::slices::{Slice, SliceLog, list_errors};
 use crate::report::{Distribution, MessageCounts, Window};
@@ -31,6 +31,9 @@ use crate::workload::{Application, Arrival, Role};
 
 /// An engine thread's name is this and its index.
 const ENGINE_THREAD_PREFIX: &str = "tframe-";
+/// Most tasks spawned between two yields. Tokio resumes a yielded task after at most 61 polls, and a call takes
+/// two. With more, a late schedule would overflow the worker's queue and displace the receiving tasks.
+const SPAWN_BATCH: usize = 16;
 
 thread_local! {
     /// The index of the runtime's thread.
@@ -41,6 +44,12 @@ thread_local! {
 struct Records {
     application: Application,
     send_lateness: Distribution,
+}
+
+enum Submitted {
+    /// With its peer.
+    Call(u32, Call),
+    OneWay(Receipt),
 }
 
 struct Service {
@@ -90,8 +99,8 @@ impl ServiceHandle {
     ) {
         while schedule.get_next_time().is_some() {
             if let Some(now_ns) = self.read_run_time() {
-                (std::iter::from_fn(|| schedule.pop_due(now_ns)).take(SEND_BATCH))
-                    .for_each(|arrival| self.send_message(now_ns, &arrival));
+                (std::iter::from_fn(|| schedule.pop_due(now_ns)).take(SPAWN_BATCH))
+                    .for_each(|arrival| _ = tokio::spawn(self.clone().send_message(arrival)));
                 load::apply_stall(&mut stall, now_ns);
             }
             yield_now().await;
@@ -99,37 +108,31 @@ impl ServiceHandle {
         self.active_schedules.fetch_sub(1, Ordering::Relaxed);
     }
 
-    fn send_message(&self, now_ns: u64, arrival: &Arrival) {
+    async fn send_message(self, arrival: Arrival) {
+        match self.submit_message(&arrival) {
+            Ok(Submitted::Call(peer, call)) => match call.await {
+                Ok(data) => self.receive_message(peer, Role::Reply, data, |_, _, _| {}),
+                Err(_) => self.record_failure(),
+            },
+            Ok(Submitted::OneWay(receipt)) => _ = receipt.await.map_err(|_| self.record_failure()),
+            Err(_) => self.lock_records(WORKER.get()).application.record_refusal(),
+        }
+    }
+
+    fn submit_message(&self, arrival: &Arrival) -> Result<Submitted, SendError> {
         let Records {
             application,
             send_lateness,
         } = &mut *self.lock_records(WORKER.get());
+        let now_ns = self.read_run_time().unwrap_or(0);
         load::sample_lateness(send_lateness, self.window, now_ns, arrival);
-        let (message, service) = (application.create_message(arrival), self.clone());
+        let message = application.create_message(arrival);
         let (peer, payload) = (message.destination, message.body.as_payload());
         let address = self.addresses[peer as usize];
-        let is_accepted = match message.role {
-            Role::Request => (self.endpoint.call(address, payload))
-                .map(|call| {
-                    tokio::spawn(async move {
-                        match call.await {
-                            Ok(data) => {
-                                service.receive_message(peer, Role::Reply, data, |_, _, _| {})
-                            }
-                            Err(_) => service.record_failure(),
-                        }
-                    })
-                })
-                .is_ok(),
-            _ => (self.endpoint.send(address, payload))
-                .map(|receipt| {
-                    tokio::spawn(async move { receipt.await.map_err(|_| service.record_failure()) })
-                })
-                .is_ok(),
-        };
-        if !is_accepted {
-            application.record_refusal();
-        }
+        Ok(match message.role {
+            Role::Request => Submitted::Call(peer, self.endpoint.call(address, payload)?),
+            _ => Submitted::OneWay(self.endpoint.send(address, payload)?),
+        })
     }
 
     fn record_failure(&self) {
