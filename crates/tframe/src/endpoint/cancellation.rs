@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use crossbeam_utils::CachePadded;
@@ -20,14 +20,15 @@ use crate::read_clock;
 
 /// At this many recent cancellations the older half is evicted. Registered requests keep theirs.
 const REMEMBERED_COUNT: usize = 65_536;
-/// A list of registrations is pruned after at least this many new entries.
-const MIN_PRUNE_INTERVAL: usize = 64;
+/// How many entries of a pool are tried before another is allocated.
+const SEARCH_LENGTH: usize = 2;
+/// A longer pool drops free entries, which would otherwise all pass through the cache after a burst.
+const MAX_IDLE_POOL_LENGTH: usize = 512;
 /// Deadlines are rounded up to this, which bounds the rate of scans.
 const RESOLUTION_NS: Nanos = 1_000_000;
 
 /// The state of a request that its `Received` has.
 pub(super) struct Registration {
-    id: MessageId,
     request: Arc<RegisteredRequest>,
     /// Set once the application has the request. Dropping it without a reply then fails its call.
     pub(super) channel: Option<Arc<Channel>>,
@@ -37,7 +38,6 @@ impl Registration {
     /// Returns a copy whose drop does not fail the call.
     pub(super) fn clone_passive(&self) -> Self {
         Self {
-            id: self.id,
             request: self.request.clone(),
             channel: None,
         }
@@ -49,24 +49,75 @@ impl Registration {
 }
 
 impl Drop for Registration {
+    #[inline]
     fn drop(&mut self) {
+        let is_answered = &self.request.is_answered;
         if let Some(channel) = &self.channel
-            && !self.request.is_answered.swap(true, Ordering::Relaxed)
+            && !is_answered.load(Ordering::Relaxed)
+            && !is_answered.swap(true, Ordering::Relaxed)
         {
-            channel.push(Command::AbandonRequest(self.id));
+            channel.push(Command::AbandonRequest(self.request.id));
         }
     }
 }
 
 /// Stores a request's cancellation after its eviction.
 struct RegisteredRequest {
-    key: MessageKey,
+    id: MessageId,
     is_answered: AtomicBool,
     /// As of the last eviction. Accessed under the lock of the `State`.
     is_cancelled: AtomicBool,
 }
 
-type RegistrationList = CachePadded<Mutex<Vec<Weak<RegisteredRequest>>>>;
+/// A channel's requests, roughly the oldest first. An entry that nothing else refers to is free for reuse.
+#[derive(Default)]
+struct RequestPool(VecDeque<Arc<RegisteredRequest>>);
+
+impl RequestPool {
+    #[inline]
+    fn add_request(&mut self, id: MessageId) -> Arc<RegisteredRequest> {
+        let request = RegisteredRequest {
+            id,
+            is_answered: AtomicBool::new(false),
+            is_cancelled: AtomicBool::new(false),
+        };
+        let entry = match self.take_free_entry() {
+            Some(mut entry) => {
+                *Arc::get_mut(&mut entry).expect("the entry is free") = request;
+                entry
+            }
+            None => Arc::new(request),
+        };
+        self.0.push_back(entry.clone());
+        entry
+    }
+
+    /// Each search passes over entries in use, and only a failed one adds an entry. That keeps the pool within a
+    /// small multiple of the most requests that were open at once.
+    #[inline]
+    fn take_free_entry(&mut self) -> Option<Arc<RegisteredRequest>> {
+        (0..SEARCH_LENGTH.min(self.0.len())).find_map(|_| {
+            let entry = self.0.pop_front()?;
+            if !is_in_use(&entry) {
+                if self.0.len() > MAX_IDLE_POOL_LENGTH {
+                    self.0.pop_front_if(|next| !is_in_use(next));
+                }
+                return Some(entry);
+            }
+            self.0.push_back(entry);
+            None
+        })
+    }
+
+    fn list_requests(&self) -> impl DoubleEndedIterator<Item = &Arc<RegisteredRequest>> {
+        self.0.iter().filter(|entry| is_in_use(entry))
+    }
+}
+
+#[inline(always)]
+fn is_in_use(entry: &Arc<RegisteredRequest>) -> bool {
+    Arc::strong_count(entry) > 1
+}
 
 struct Watcher {
     request: Option<Arc<RegisteredRequest>>,
@@ -87,7 +138,8 @@ struct State {
 
 impl State {
     fn is_cancelled(&self, request: &RegisteredRequest) -> bool {
-        request.is_cancelled.load(Ordering::Relaxed) || self.cancelled.contains(&request.key)
+        request.is_cancelled.load(Ordering::Relaxed)
+            || self.cancelled.contains(&request.id.get_key())
     }
 
     fn has_ended(&self, now: Nanos, request: Option<&RegisteredRequest>, deadline: Nanos) -> bool {
@@ -101,7 +153,7 @@ impl State {
 pub(super) struct Cancellations {
     state: Mutex<State>,
     /// By channel index. No other lock is taken while one of these is held.
-    registrations: Box<[RegistrationList]>,
+    registrations: Box<[CachePadded<Mutex<RequestPool>>]>,
     /// When the thread of engine 0 must call `wake_expired_watchers`. Written under the lock.
     next_deadline: AtomicU64,
 }
@@ -115,24 +167,10 @@ impl Cancellations {
         }
     }
 
-    pub(super) fn register_request(
-        &self,
-        channel_index: usize,
-        request: MessageId,
-    ) -> Registration {
-        let registration = Arc::new(RegisteredRequest {
-            key: request.get_key(),
-            is_answered: AtomicBool::new(false),
-            is_cancelled: AtomicBool::new(false),
-        });
-        let mut entries = self.registrations[channel_index].lock();
-        if entries.len() == entries.capacity() {
-            prune_registrations(&mut entries);
-        }
-        entries.push(Arc::downgrade(&registration));
+    #[inline]
+    pub(super) fn register_request(&self, channel_index: usize, id: MessageId) -> Registration {
         Registration {
-            id: request,
-            request: registration,
+            request: self.registrations[channel_index].lock().add_request(id),
             channel: None,
         }
     }
@@ -141,20 +179,22 @@ impl Cancellations {
     #[cold]
     pub(super) fn has_open_requests(&self) -> bool {
         self.registrations.iter().any(|entries| {
-            (entries.lock().iter().rev().filter_map(Weak::upgrade))
+            (entries.lock().list_requests().rev())
                 .any(|request| !request.is_answered.load(Ordering::Relaxed))
         })
     }
 
     pub(super) fn release_idle_memory(&self, channel_index: usize) {
-        prune_registrations(&mut self.registrations[channel_index].lock());
+        let entries = &mut self.registrations[channel_index].lock().0;
+        entries.retain(is_in_use);
+        entries.shrink_to_fit();
     }
 
     #[cold]
     fn evict_cancellations(&self, state: &mut State) {
         for entries in &self.registrations {
-            for request in entries.lock().iter().filter_map(Weak::upgrade) {
-                (request.is_cancelled).store(state.is_cancelled(&request), Ordering::Relaxed);
+            for request in entries.lock().list_requests() {
+                (request.is_cancelled).store(state.is_cancelled(request), Ordering::Relaxed);
             }
         }
         for key in state.order.drain(..REMEMBERED_COUNT / 2) {
@@ -240,14 +280,6 @@ impl Cancellations {
     }
 }
 
-/// Removes the entries of dropped requests, and sets the capacity at which that is due again.
-fn prune_registrations(entries: &mut Vec<Weak<RegisteredRequest>>) {
-    entries.retain(|entry| entry.strong_count() > 0);
-    let spare_count = entries.len().max(MIN_PRUNE_INTERVAL);
-    entries.shrink_to(4 * spare_count);
-    entries.reserve(spare_count);
-}
-
 fn round_deadline(deadline: Nanos) -> Nanos {
     deadline
         .checked_next_multiple_of(RESOLUTION_NS)
@@ -286,7 +318,7 @@ impl Future for Watch<'_> {
             if let Some(request) = request {
                 state
                     .watcher_indices
-                    .entry(request.key)
+                    .entry(request.id.get_key())
                     .or_default()
                     .push(index);
             }
@@ -311,7 +343,8 @@ impl Drop for Watch<'_> {
         if let Some(index) = self.index {
             let mut state = self.cancellations.state.lock();
             if let Some(request) = &self.request
-                && let Entry::Occupied(mut entry) = state.watcher_indices.entry(request.key)
+                && let Entry::Occupied(mut entry) =
+                    state.watcher_indices.entry(request.id.get_key())
             {
                 entry.get_mut().retain(|other| *other != index);
                 if entry.get().is_empty() {

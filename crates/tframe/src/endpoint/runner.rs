@@ -50,6 +50,15 @@ impl Runner {
         is_busy
     }
 
+    /// See [`Driver::poll_send_excess`](crate::driver::Driver::poll_send_excess).
+    #[inline]
+    pub(super) fn poll_send_excess(&mut self) -> bool {
+        match &mut self.poller.0 {
+            PollerKind::Embedded(poller) => poller.driver.poll_send_excess(&poller.engine),
+            PollerKind::Attached(_) => false,
+        }
+    }
+
     #[inline]
     pub(super) fn get_pass_time(&mut self) -> Nanos {
         self.poller.0.get_driver().get_pass_time()

@@ -20,6 +20,8 @@ const MIN_FULL_BATCH_PACKETS: u64 = 16;
 const MIN_SLEEP_NS: Nanos = 10_000;
 /// A timer is postponed only by at least this much, and only if it would expire within twice this.
 const MIN_POSTPONEMENT_NS: Nanos = 500_000;
+/// Passes rely on the wait set for the listener's events for this long after a poll of it.
+const MAX_WATCH_NS: Nanos = 10_000_000;
 const NAMESPACE_CHECK_INTERVAL_NS: Nanos = 100_000_000;
 
 /// Identifies the calling thread's network namespace.
@@ -40,6 +42,8 @@ pub(crate) struct BorrowedRunner {
     pub(super) turn_ns: Nanos,
     /// Whether a socket may still be ready, for which an edge-triggered waiter gets no new event.
     must_poll: bool,
+    /// When the wait set was last polled.
+    polled_at: Nanos,
     /// That of the engine's thread. A borrower in another would open the engine's sockets there.
     namespace: Option<u64>,
     namespace_check_at: Nanos,
@@ -62,6 +66,7 @@ impl BorrowedRunner {
             sleeps_until_dequeue: false,
             turn_ns: 0,
             must_poll: true,
+            polled_at: 0,
             namespace: read_namespace(),
             namespace_check_at: 0,
             has_spare_cpu,
@@ -105,8 +110,15 @@ impl BorrowedRunner {
             self.namespace_check_at = start + NAMESPACE_CHECK_INTERVAL_NS;
             (read_namespace() == self.namespace).then_some(())?;
         }
+        // The borrower has watched the wait set since the last turn, unless it keeps running turns by sending.
+        let is_watched = self.is_asleep() && start < self.polled_at + MAX_WATCH_NS;
         self.end_sleep(start);
         self.must_poll |= is_readable;
+        if let PollerKind::Embedded(poller) = &mut self.runner.poller.0
+            && (is_watched || self.must_poll)
+        {
+            poller.mark_watched(start);
+        }
         // The application does not run beside these passes.
         self.runner.adapter.reporter.set_pass_duration(0);
         self.runner.finish_commands(start);
@@ -114,7 +126,7 @@ impl BorrowedRunner {
             let runner = &mut *self.runner;
             if self.must_poll {
                 let readiness = self.wait_set.poll_readiness();
-                self.must_poll = readiness.has_socket_input;
+                (self.must_poll, self.polled_at) = (readiness.has_socket_input, start);
                 runner.poller.0.end_sleep(readiness);
             }
             runner.apply_queued_commands();

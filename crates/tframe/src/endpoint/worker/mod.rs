@@ -12,7 +12,7 @@ use super::runner::Runner;
 use super::sharding::Sharding;
 use super::shared::Shared;
 use crate::interface::Adapter;
-use crate::poller::PollerKind;
+use crate::poller::{MAX_INPUT_PRIORITY_NS, PollerKind};
 use crate::read_clock;
 
 /// An application with at most this many pending messages may be asleep. The worker reads as many
@@ -41,6 +41,8 @@ pub(super) struct Worker {
     sharding: Sharding,
     pacer: Pacer,
     exchange_at: Nanos,
+    /// When commands were last taken.
+    apply_time: Nanos,
     ready_at: Nanos,
     renew_at: Nanos,
     /// When the last command was applied, until the memory is released.
@@ -66,6 +68,7 @@ impl Worker {
             shared,
             pacer: Pacer::default(),
             exchange_at: 0,
+            apply_time: 0,
             renew_at: 0,
             command_time: None,
             read_position: 0,
@@ -99,7 +102,7 @@ impl Worker {
         self.sharding.drain_completions(adapter);
     }
 
-    /// Publishes the completions and applies the commands. Returns whether there were commands.
+    /// Publishes the completions and applies the commands. Returns whether there were commands, or they must wait for input.
     #[inline]
     fn exchange_records(&mut self) -> bool {
         let runner = get_runner(&mut self.runner);
@@ -114,6 +117,10 @@ impl Worker {
         if runner.has_shards() {
             self.sharding.serve_shards(now, runner);
         }
+        if now < self.apply_time + MAX_INPUT_PRIORITY_NS && runner.poll_send_excess() {
+            return true;
+        }
+        self.apply_time = now;
         let command_count = runner.apply_queued_commands();
         // An engine with shards is not lent, and a loan is better for as long as its borrower keeps up.
         let may_open_shards = matches!(runner.poller.0, PollerKind::Embedded(_))
