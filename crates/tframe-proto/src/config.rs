@@ -78,6 +78,9 @@ pub struct Config {
     pub allowed_subnets: Vec<IpNet>,
     /// Bounds on queues and tables.
     pub limits: Limits,
+    /// Whether the device sends and receives without system calls. The engine then runs often enough to
+    /// keep its link busy with short queues.
+    pub has_cheap_packets: bool,
     /// Congestion-control parameters, for experiments.
     pub tuning: Tuning,
     /// The endpoint's credentials. Without them every path is plaintext, and any peer may take any name.
@@ -126,6 +129,7 @@ impl Config {
             tags: true,
             allowed_subnets: Vec::new(),
             limits: Limits::default(),
+            has_cheap_packets: false,
             tuning: Tuning::default(),
             authenticator: None,
         }

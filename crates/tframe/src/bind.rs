@@ -170,6 +170,7 @@ pub(crate) struct Attachment {
     pub(crate) mtu: usize,
     pub(crate) max_burst_bytes: usize,
     pub(crate) min_burst_ns: u64,
+    pub(crate) has_cheap_packets: bool,
     pub(crate) link: Arc<Link>,
     pub(crate) device_name: String,
     pub(crate) device_description: String,
@@ -362,6 +363,7 @@ impl Attachment {
             mtu: 1500,
             max_burst_bytes: 0,
             min_burst_ns: 0,
+            has_cheap_packets: false,
             link: Arc::new(Link::new(config.get_link_rate())),
             min_engine_count: config.engines,
             device_name: "tcp".into(),
@@ -386,6 +388,7 @@ impl Attachment {
                 (DeviceKind::Packet | DeviceKind::Xdp, None) => VIRTUAL_LINK_BURST_NS,
                 _ => 0,
             },
+            has_cheap_packets: matches!(info.kind, DeviceKind::Dpdk | DeviceKind::Ring),
             link: get_shared_link(&info, self.address.ip(), link_rate),
             device_name: info.kind.to_string(),
             device_description: info.description,
@@ -504,6 +507,7 @@ pub(crate) fn create_embedded_pollers(
         authenticator: (watcher.as_ref())
             .map(|watcher| watcher.get_reloader().get_authenticator().clone() as _),
         limits: config.limits.clone(),
+        has_cheap_packets: attachment.has_cheap_packets,
         tuning: tframe_proto::Tuning {
             burst_ns: config.tuning.burst_ns.max(attachment.min_burst_ns),
             ..config.tuning

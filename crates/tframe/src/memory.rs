@@ -148,6 +148,7 @@ impl MemoryNetwork {
             has_ephemeral_port: false,
             mtu: MTU,
             min_burst_ns: 0,
+            has_cheap_packets: false,
             max_burst_bytes: MTU,
             link: Arc::new(Link::new(config.get_link_rate())),
             min_engine_count: config.engines,

@@ -18,7 +18,7 @@ mod state;
 mod tuning;
 mod window;
 
-pub use budget::{BACKLOG_BYTES_PER_MESSAGE, GrantBudget, LinkShare};
+pub use budget::{GrantBudget, LinkShare};
 pub use capacity::RemoteHosts;
 pub use host_delay::HoldingTimeReporter;
 pub use link::{GrantSummary, Link, LinkMemory};

@@ -65,6 +65,7 @@ impl Peer {
             link: Link::new(Some((network.get_config().link_gbps * 1e9) as u64)),
             buffer_pool: buffer_pool.clone(),
             authenticator: shared.authenticator.clone(),
+            has_cheap_packets: true,
             ..Config::new(
                 host.to_string(),
                 address,

@@ -18,7 +18,8 @@ pub(super) struct BulkScheduler {
 impl BulkScheduler {
     pub fn new(config: &Config) -> Self {
         Self {
-            link_state: LinkState::new(&config.link, &config.tuning),
+            link_state: LinkState::new(&config.link, &config.tuning)
+                .with_cheap_packets(config.has_cheap_packets),
             grants: grants::GrantScheduler::default(),
             scheduler: scheduler::Scheduler::default(),
             admission: admission::LongAdmission::default(),
