@@ -1,0 +1,64 @@
+# Paced grants, and a busy core's delay
+
+**Problem.** On [the rig](rig.md) at 80% load, packets waited for the uplink for 50 µs and for the downlink for 80 µs at the p99. The simulator
+showed 5 and 8. Figures are wall-clock unless marked, from 2.5 s runs on eight AMD Zen 3 cores, three alternated runs each, in µs. The idle p99 was 37 to 87, once 227 and once 365.
+
+## Which rule causes which queue
+
+One rule changed at a time, at 2061f5c. Delivered is the utilization over the offered load.
+
+| Change | Uplink p99 | Downlink p99 | Short p99 | Delivered, % |
+|---|---|---|---|---|
+| None | 60, 54, 48 | 109, 83, 73 | 815, 182, 144 | 99-100 |
+| The pacer covers at most 1 µs of host delay | **24, 21, 22** | 83, 69, 77 | 217, 154, 164 | 100 |
+| Bursts ignore the host delay | 52, 49, 50 | 99, 82, 137 | 326, 193, 17,695 | 98-100 |
+| Windows ignore the host delay | 53, 46, 48 | 82, 66, 71 | 211, 170, 166 | 100 |
+| Unused capacity is granted once, not twice | 60, 50, 52 | 91, 85, 87 | 199, 234, 195 | 100 |
+| The link is never "behind" | 52, 48, 50 | **31, 27, 29** | 171, 136, 153 | **95-97** |
+
+The uplink's queue was the pacer's allowance for a late engine. The downlink's came from the mode for a large backlog, which granted unused capacity six times and doubled the
+bursts. The link needed that mode to keep up, so it was on for far more than 1% of the time. After any gap in the arrivals the whole link looks unused, and six times a round trip's
+bytes are granted at once. A window limits how much is outstanding, but not how fast it is granted.
+
+## Pacing the grants
+
+Grants now also follow a token bucket that all engines share. Its rate is the capacity less the other traffic, and its depth is three bursts. The large factor is then harmless, so it
+always applies, and the mode is gone with its backlog accounting. These rows have the pacer's change and no mode.
+
+| Variant | Uplink p99 | Downlink p99 | Short p99 | Slowdown p99 | Delivered, % |
+|---|---|---|---|---|---|
+| For comparison, 2061f5c | 54, 54, 51 | 122, 86, 84 | Collapsed, 216, 212 | 257, 180 | 94, 100, 100 |
+| No pace; an engine yields one burst to a better message, not everything | 74, 21, 164 | 129, 34, 147 | 2,163, 155, 20,840 | Over 4,800 | 94-97 |
+| Paced, factor six | 26, 22, 22 | 39, 32, 29 | 348, 967, 153 | 549, infinite, 307 | 98-100 |
+| Both, with a depth of four and more slack | 27, 23, 19 | 44, 41, 36 | 291, 180, 156 | 301, 148, 201 | 99-100 |
+| The same with twice the slack per peer | 20, 21, 25 | 47, 46, 56 | 172, 207, 261 | 100, 130, 159 | 100 |
+| Both, with fixed bursts of 4 µs | 15, 15, 14 | 21, 20, 23 | 168, 123, 130 | 449, 117, 105 | 99-100 |
+
+Simulated on 12 hosts in two racks, as utilization; short p99; slowdown p99, one run each:
+
+| | 80% load, 100 to 200 ms | 90% load, 150 to 300 ms (0.911 offered) |
+|---|---|---|
+| 2061f5c | 0.776; 29.2; 33 | 0.856; 36.1; 139 |
+| Yielding one burst, alone | 0.778; 29.2; 31 | 0.853; 36.1; 136 |
+| The pace with factor six, alone | 0.783; 28.5; 28 | 0.864; 30.3; 158 |
+| All changes, on a base that also steers flows | 0.777; 25.5; 18 | 0.875; 27.6; 103 |
+
+## The queue at the core
+
+Once the wait in a device counted as host delay (11292f8), windows covered it, and long data queued in the receive ring ahead of short messages. On that base:
+
+| Variant | Short p50 | Short p99 | Uplink; downlink p99 | Slowdown p99 |
+|---|---|---|---|---|
+| The base, six runs | 30-46 | 371-1,073; one refused sends | 54-105; 83-177 | 64-250 |
+| Paced grants and the pacer's change | 25-29 | 639, 181, 565 | 13-25; 22-36 | 71-162 |
+| And a peer's window covers at most 24 KB of host delay | 25-28 | 391, 132, 281 | 12-16; 19-29 | 48-88 |
+| And it covers none | 25-27 | 187, collapsed, 201 | 12-17; 17-24 | 75, 65 |
+| The same with factor three | 28-63 | Collapsed twice, 154 | | 127 |
+| None, with bursts of up to 8 µs instead of 4 | 26 | 251, 256, 145 | 14-18; 22-25 | **40-49** |
+
+Small windows mean small grants, which cost a busy core more per byte, and that is the likely cause of the collapses. So the last variant is the default, with two limits that it did not have.
+A peer's reported holding time stays covered, because a slow sender is no queue at this core. A delay beyond 100 µs is covered again, so that an engine that is polled rarely keeps its throughput.
+
+The rule depends on the device, which is a stated fact. A kernel device's delay is a wake-up or the cost of its system calls, which sending less does not remove.
+
+**What stands in the way.** Near the p99 of a run with 114 µs, the links' queues are 6 µs. Host 0's receive ring and input take 43, late submission 19, its output 12, and the rig's peers and NIC 23.
