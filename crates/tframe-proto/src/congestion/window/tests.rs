@@ -22,6 +22,7 @@ struct Model {
     /// The wait of each grant in the sender's host, and of each segment in the receiver's.
     holding_ns: Nanos,
     input_delay_ns: Nanos,
+    has_cheap_packets: bool,
     /// A delay of each segment that no host reports, and the time until which it lasts.
     foreign_delay_ns: Nanos,
     foreign_until: Nanos,
@@ -35,6 +36,7 @@ const MODEL: Model = Model {
     bottleneck_ns_per_byte: 1,
     holding_ns: 0,
     input_delay_ns: 0,
+    has_cheap_packets: false,
     foreign_delay_ns: 0,
     foreign_until: Nanos::MAX,
     mark_threshold_ns: Nanos::MAX,
@@ -44,7 +46,8 @@ impl Model {
     /// Checks the bottleneck's utilization and its mean queueing delay in the second half of the run.
     #[track_caller]
     fn check_run(&self, expected_utilization: Range<f64>, max_queue_ns: Nanos) {
-        let mut link = LinkState::new(&Link::new(Some(LINK_BITS_PER_SECOND)), &Tuning::default());
+        let mut link = LinkState::new(&Link::new(Some(LINK_BITS_PER_SECOND)), &Tuning::default())
+            .with_cheap_packets(self.has_cheap_packets);
         let path = PathProfile {
             min_rtt_ns: self.min_rtt_ns,
             segment_size: Some(SEGMENT_BYTES),
@@ -177,6 +180,19 @@ fn delay_in_either_host_costs_no_throughput_and_adds_no_queue() {
         ..MODEL
     }
     .check_run(FULL, 16 * MICROSECOND);
+}
+
+#[test]
+fn with_cheap_packets_a_queue_at_the_own_core_counts_as_congestion_and_a_slow_peer_does_not() {
+    for (holding_us, input_delay_us, utilization) in [(80, 0, FULL), (0, 80, 0.05..0.2)] {
+        Model {
+            holding_ns: holding_us * MICROSECOND,
+            input_delay_ns: input_delay_us * MICROSECOND,
+            has_cheap_packets: true,
+            ..MODEL
+        }
+        .check_run(utilization, 16 * MICROSECOND);
+    }
 }
 
 #[test]
