@@ -51,6 +51,7 @@ mod tests {
     use super::*;
 
     const INTR_RESET: c_int = 3;
+    const INTR_RMV: c_int = 6;
     const ERR_RECOVERING: c_int = 12;
     const RECOVERY_SUCCESS: c_int = 13;
 
@@ -71,7 +72,7 @@ mod tests {
         let (sender, requests) = mpsc::channel();
         subscribe_port(port.id, sender);
         let driver = std::thread::spawn(|| {
-            for event in [INTR_RESET, ERR_RECOVERING, RECOVERY_SUCCESS] {
+            for event in [INTR_RESET, ERR_RECOVERING, RECOVERY_SUCCESS, INTR_RMV] {
                 // SAFETY: The port exists, and drivers make this call from any thread.
                 unsafe {
                     rte_eth_dev_callback_process(
@@ -91,6 +92,7 @@ mod tests {
             "the driver must wait"
         );
         drop(suspension);
+        assert!(matches!(receive_request(), Request::Reopen));
         assert!(matches!(receive_request(), Request::Reopen));
         driver.join().unwrap();
     }

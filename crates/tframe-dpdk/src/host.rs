@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::os::fd::RawFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::process::{Resource, getrlimit};
 use rustix::thread::{CapabilitySet, capabilities};
@@ -10,6 +10,11 @@ use tframe_io::Error;
 
 /// Buffers and rings at the largest MTU.
 const LOCKED_BYTES_PER_ENGINE: u64 = 64 << 20;
+
+/// Returns the directory that the device has in sysfs if it is a PCI device.
+pub fn get_device_directory(port_arguments: &str) -> PathBuf {
+    Path::new("/sys/bus/pci/devices").join(port_arguments.split(',').next().unwrap_or_default())
+}
 
 /// Refuses a PCI device that would carry nothing, or take the host's traffic.
 pub fn check_device(port_arguments: &str, engine_count: usize) -> Result<(), Error> {
@@ -19,7 +24,7 @@ pub fn check_device(port_arguments: &str, engine_count: usize) -> Result<(), Err
         || getrlimit(Resource::Memlock)
             .current
             .is_none_or(|limit| limit >= LOCKED_BYTES_PER_ENGINE * engine_count as u64);
-    let directory = Path::new("/sys/bus/pci/devices").join(name);
+    let directory = get_device_directory(port_arguments);
     match find_obstacle(
         &directory,
         can_lock,

@@ -7,12 +7,14 @@
 #![allow(unsafe_code)]
 
 mod device;
+mod drivers;
 mod eal;
 mod events;
 mod ffi;
 mod flow_table;
 mod history;
 mod host;
+mod interrupt;
 mod pool;
 mod port;
 mod slot;
@@ -84,8 +86,9 @@ fn start_port(
 ) -> Result<(Arc<Port>, Vec<DpdkDevice>, DeviceInfo), Error> {
     let interface = tap.get_interface().clone();
     let mut port = host::open_without_inheritance(|| Port::probe(port_arguments))?;
-    let (features, queues) =
-        host::open_without_inheritance(|| port.start(engine_count, interface.mtu))?;
+    let (features, queues) = host::open_without_inheritance(|| {
+        port.start(engine_count, interface.mtu, tap.get_address().is_ipv6())
+    })?;
     let link_bits_per_second = port.wait_for_link();
     let paths = tap.start(port.get_hardware_address()?, engine_count)?;
 

@@ -1,7 +1,7 @@
 //! An Ethernet port: probing, the choice of offloads, and the set-up of its queues.
 
 use std::ffi::{CStr, CString};
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -15,7 +15,9 @@ use crate::ffi::{
     self, Features, OFFLOAD_IPV4_CHECKSUM, OFFLOAD_TCP_CHECKSUM, OFFLOAD_TSO, PortInfo,
     check_status,
 };
+use crate::interrupt::Interrupt;
 use crate::pool::Pool;
+use crate::{drivers, host};
 
 const RECEIVE_DESCRIPTORS: u16 = 4096;
 pub const TRANSMIT_DESCRIPTORS: u16 = 512;
@@ -34,12 +36,14 @@ pub struct QueuePair {
     /// Present with TSO.
     pub bursts: Option<Pool>,
     /// Present if the driver has receive interrupts.
-    pub interrupt: Option<OwnedFd>,
+    pub interrupt: Option<Interrupt>,
 }
 
 pub struct Port {
     pub id: u16,
     info: PortInfo,
+    /// In sysfs, if it is a PCI device.
+    directory: PathBuf,
     missed_count: AtomicU64,
     /// The driver refers to their buffers until the port is closed.
     retired_queues: Mutex<Vec<QueuePair>>,
@@ -72,19 +76,19 @@ impl Port {
     /// Attaches the device that `arguments` names. The EAL must be initialized.
     pub fn probe(arguments: &str) -> Result<Self, Error> {
         let port = Self::attach_device(arguments)?;
-        // By default this driver now rebuilds its rings on another thread, without an event.
-        if port.get_driver_name() == "net_iavf"
-            && ffi::rte_version_year() >= 26
-            && !arguments.contains("auto_reset")
+        let driver = port.get_driver_name();
+        if let Some(arguments) =
+            drivers::extend_arguments(&driver, ffi::rte_version_year(), arguments)
         {
             drop(port);
-            return Self::attach_device(&format!("{arguments},auto_reset=0"));
+            return Self::attach_device(&arguments);
         }
         Ok(port)
     }
 
     fn attach_device(arguments: &str) -> Result<Self, Error> {
         let name = arguments.split(',').next().unwrap_or_default();
+        let directory = host::get_device_directory(arguments);
         let operation = format!("open dpdk.port = {arguments:?}");
         let arguments = CString::new(arguments).context(&operation)?;
         let name = CString::new(name).context(&operation)?;
@@ -101,7 +105,9 @@ impl Port {
             {
                 let cause = "no DPDK driver took it; give a full PCI address, such as 0000:3b:02.0, \
                              and bind the device with `dpdk-devbind.py --bind vfio-pci`, except that \
-                             a Mellanox one keeps mlx5_core and needs rdma-core";
+                             a Mellanox one keeps mlx5_core and needs rdma-core; the physical function of an \
+                             E810 also needs the firmware package intel/ice/ddp/ice.pkg, and VFIO without an \
+                             IOMMU needs CAP_SYS_RAWIO and CAP_SYS_ADMIN";
                 return Err(io::Error::other(cause)).context(operation);
             }
             check_status(ffi::tframe_get_port_info(id, &mut info)).context(operation)?;
@@ -109,6 +115,7 @@ impl Port {
         Ok(Self {
             id,
             info,
+            directory,
             missed_count: AtomicU64::new(0),
             retired_queues: Mutex::default(),
         })
@@ -119,6 +126,7 @@ impl Port {
         &mut self,
         engine_count: usize,
         mtu: usize,
+        is_ipv6: bool,
     ) -> Result<(Features, Vec<QueuePair>), Error> {
         let max_count = self.info.features.queue_count;
         if !(1..=max_count.into()).contains(&engine_count) {
@@ -126,15 +134,13 @@ impl Port {
                 "engines is {engine_count}, but dpdk.port has {max_count} queues; use 1 to {max_count} engines"
             )));
         }
-        // Virtio has a header before each frame, which would otherwise take another cache line.
-        let line_offset = if self.get_driver_name().starts_with("net_virtio") {
-            16
-        } else {
-            0
-        };
-        // With its interrupt disabled, i40e reports received packets only four at a time.
-        let has_interrupts = self.get_driver_name() != "net_i40e";
-        let features = select_features(&self.info.features, engine_count as u16);
+        let driver = self.get_driver_name();
+        let line_offset = drivers::get_line_offset(&driver);
+        let has_interrupts = drivers::has_usable_interrupts(&driver, &self.directory);
+        let mut features = select_features(&self.info.features, engine_count as u16);
+        if !drivers::can_segment(&driver, is_ipv6) {
+            features.transmit_offloads &= !OFFLOAD_TSO;
+        }
         let _guard = lock_control();
         let queues = self
             .retired_queues
@@ -295,12 +301,7 @@ fn start_queues(
         // IPv6 neighbour discovery uses multicast. A driver without this call has no filter for it.
         ffi::rte_eth_allmulticast_enable(port);
         for queue in queues.iter_mut().filter(|_| has_interrupts) {
-            // The second is mlx5's answer while there is no event.
-            if [0, -libc::EAGAIN].contains(&ffi::rte_eth_dev_rx_intr_disable(port, queue.index))
-                && let descriptor @ 0.. = ffi::rte_eth_dev_rx_intr_ctl_q_get_fd(port, queue.index)
-            {
-                queue.interrupt = BorrowedFd::borrow_raw(descriptor).try_clone_to_owned().ok();
-            }
+            queue.interrupt = Interrupt::open(port, queue.index);
         }
     }
     Ok(())

@@ -65,6 +65,9 @@ int tframe_get_port_info(uint16_t port, struct tframe_port_info *result) {
 
 int tframe_configure_port(uint16_t port, const struct tframe_features *features, uint32_t mtu,
                           bool has_interrupts) {
+    struct rte_eth_dev_info info = {0};
+    int status = rte_eth_dev_info_get(port, &info);
+    if (status != 0) return status;
     struct rte_eth_conf config = {
         .rxmode.mq_mode = features->rss_types ? RTE_ETH_MQ_RX_RSS : RTE_ETH_MQ_RX_NONE,
         .rxmode.mtu = mtu,
@@ -72,6 +75,8 @@ int tframe_configure_port(uint16_t port, const struct tframe_features *features,
         .txmode.offloads = features->transmit_offloads,
         .rx_adv_conf.rss_conf.rss_hf = features->rss_types,
         .intr_conf.rxq = has_interrupts,
+        // mlx5 reports a fatal error only as a removal, and only on request.
+        .intr_conf.rmv = !!(*info.dev_flags & RTE_ETH_DEV_INTR_RMV),
     };
     return rte_eth_dev_configure(port, features->queue_count, features->queue_count, &config);
 }
@@ -95,7 +100,8 @@ static int forward_event(uint16_t port, enum rte_eth_event_type event, void *han
 // Registering the same handler again has no effect.
 void tframe_watch_resets(uint16_t port, reset_handler *handler) {
     enum rte_eth_event_type events[] = {RTE_ETH_EVENT_INTR_RESET, RTE_ETH_EVENT_ERR_RECOVERING,
-                                        RTE_ETH_EVENT_RECOVERY_SUCCESS, RTE_ETH_EVENT_RECOVERY_FAILED};
+                                        RTE_ETH_EVENT_RECOVERY_SUCCESS, RTE_ETH_EVENT_RECOVERY_FAILED,
+                                        RTE_ETH_EVENT_INTR_RMV};
     for (size_t index = 0; index < RTE_DIM(events); index++)
         rte_eth_dev_callback_register(port, events[index], forward_event, handler);
 }

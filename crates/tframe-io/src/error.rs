@@ -42,7 +42,8 @@ pub enum Error {
     /// The XDP device was requested and cannot be used.
     #[error(
         "cannot use AF_XDP on {interface} ({cause}); it needs CAP_BPF, about 10 MiB of locked memory per \
-         queue, and an Ethernet interface without another XDP user; or choose the packet device"
+         queue, and an Ethernet interface without another XDP user; mlx5 also needs LRO and rx-gro-hw off, \
+         and ena at most half of its channels; or choose the packet device"
     )]
     XdpUnavailable {
         /// Name of the interface.

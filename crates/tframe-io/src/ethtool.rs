@@ -8,6 +8,7 @@ use crate::sys;
 
 const GET_SETTINGS: u32 = 0x01;
 const GET_DRIVER: u32 = 0x03;
+const GET_COALESCING: u32 = 0x0e;
 const GET_RING_LENGTHS: u32 = 0x10;
 const GET_TRANSMIT_CHECKSUM: u32 = 0x16;
 const GET_TSO: u32 = 0x1e;
@@ -122,6 +123,24 @@ pub(crate) fn get_receive_queue_count(interface: &str) -> Option<usize> {
 pub(crate) fn get_rss_table(interface: &str) -> Option<Vec<u32>> {
     let words = run_command(interface, GET_RSS_TABLE, MAX_RSS_ENTRIES as u32).ok()?;
     words[2..].get(..words[1] as usize).map(<[u32]>::to_vec)
+}
+
+/// How long a NIC may delay a receive interrupt, as `ethtool -c` shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InterruptModeration {
+    /// `rx-usecs`.
+    pub delay_us: u32,
+    /// Whether the driver raises the delay with the load.
+    pub is_adaptive: bool,
+}
+
+pub(crate) fn get_interrupt_moderation(interface: &str) -> Option<InterruptModeration> {
+    let words = run_command(interface, GET_COALESCING, 0).ok()?;
+    // `rx_coalesce_usecs` and `use_adaptive_rx_coalesce` of `ethtool_coalesce`.
+    Some(InterruptModeration {
+        delay_us: words[1],
+        is_adaptive: words[10] != 0,
+    })
 }
 
 pub(crate) fn get_receive_ring_length(interface: &str) -> Option<u32> {

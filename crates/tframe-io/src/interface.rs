@@ -116,6 +116,11 @@ impl Interface {
         ethtool::get_rss_table(&self.name)
     }
 
+    /// Returns the moderation of receive interrupts, if the driver reports it.
+    pub fn get_interrupt_moderation(&self) -> Option<ethtool::InterruptModeration> {
+        ethtool::get_interrupt_moderation(&self.name)
+    }
+
     /// Returns the name of the driver.
     pub fn get_driver_name(&self) -> Option<String> {
         ethtool::get_driver_name(&self.name)

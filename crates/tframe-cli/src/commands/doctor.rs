@@ -293,7 +293,32 @@ impl Diagnosis {
             interface.receive_queue_count,
             interface.get_rss_table(),
         );
+        for nic in interface.list_lowest_interfaces()? {
+            if let Some(moderation) = nic.get_interrupt_moderation() {
+                self.check_moderation(&quote_word(&nic.name), moderation);
+            }
+        }
         Ok(())
+    }
+
+    fn check_moderation(&mut self, name: &str, moderation: tframe_io::InterruptModeration) {
+        /// A tenth of the latency target.
+        const MAX_DELAY_US: u32 = 5;
+        let (delay_us, is_adaptive) = (moderation.delay_us, moderation.is_adaptive);
+        let detail = match is_adaptive {
+            true => format!("{name} delays receive interrupts more as the load rises"),
+            false => format!("{name} delays a receive interrupt by up to {delay_us} µs"),
+        };
+        if !is_adaptive && delay_us <= MAX_DELAY_US {
+            return self.pass("interrupts", detail);
+        }
+        // A driver refuses a setting that it lacks.
+        let adaptive_setting = if is_adaptive { " adaptive-rx off" } else { "" };
+        self.warn(
+            "interrupts",
+            format!("{detail}, which adds to the latency of the packet and xdp devices"),
+            format!("sudo ethtool -C {name}{adaptive_setting} rx-usecs 4"),
+        );
     }
 
     fn check_rss(&mut self, name: &str, queue_count: usize, table: Option<Vec<u32>>) {
@@ -506,6 +531,30 @@ impl Diagnosis {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn long_or_adaptive_interrupt_delay_gets_a_fix() {
+        let mut diagnosis = Diagnosis::default();
+        for (delay_us, is_adaptive) in [(4, false), (50, false), (0, true)] {
+            diagnosis.check_moderation(
+                "eth0",
+                tframe_io::InterruptModeration {
+                    delay_us,
+                    is_adaptive,
+                },
+            );
+        }
+        let fixes = diagnosis
+            .findings
+            .iter()
+            .map(|finding| finding.fix.as_deref());
+        let expected = [
+            None,
+            Some("sudo ethtool -C eth0 rx-usecs 4"),
+            Some("sudo ethtool -C eth0 adaptive-rx off rx-usecs 4"),
+        ];
+        assert!(fixes.eq(expected));
+    }
 
     #[test]
     fn uneven_rss_table_gets_a_fix() {

@@ -105,11 +105,17 @@ impl XdpGroup {
                 },
             ),
         };
-        let queue_text = if is_dedicated {
+        let mut queue_text = if is_dedicated {
             format!("busy polling dedicated queues {queues:?}")
         } else {
             "sharing all queues".into()
         };
+        if queues.len() < engine_count {
+            queue_text += &format!(
+                "; only {} of {engine_count} engines have a queue",
+                queues.len()
+            );
+        }
         Ok(Self {
             paths,
             program_link,

@@ -10,8 +10,8 @@ use super::quote_word;
 const FAST_LINK_BITS_PER_SECOND: u64 = 10_000_000_000;
 /// Drivers of physical NICs that have zero-copy `AF_XDP`.
 const ZERO_COPY_DRIVERS: [&str; 4] = ["i40e", "ice", "ixgbe", "mlx5_core"];
-/// Several would need an RSS context, which Intel's own drivers lack.
-const DEDICATED_QUEUE_COUNT: usize = 1;
+/// Each has an engine.
+const MAX_DEDICATED_QUEUES: usize = 4;
 
 /// What the choice depends on.
 #[derive(Default)]
@@ -74,8 +74,7 @@ impl NicFacts {
                 Some(commands),
             );
         }
-        let has_zero_copy = ZERO_COPY_DRIVERS.contains(&driver.as_str())
-            && self.queue_count > DEDICATED_QUEUE_COUNT;
+        let has_zero_copy = ZERO_COPY_DRIVERS.contains(&driver.as_str()) && self.queue_count > 1;
         if let Some(obstacle) = self
             .xdp_obstacle
             .as_deref()
@@ -88,16 +87,42 @@ impl NicFacts {
                 None,
             );
         }
-        let (shared_count, version) = (
-            self.queue_count - DEDICATED_QUEUE_COUNT,
-            if ip.is_ipv4() { 4 } else { 6 },
-        );
+        self.recommend_xdp(ip)
+    }
+
+    /// The rule takes all TCP to an address, so the endpoint gets an address of its own.
+    fn recommend_xdp(&self, ip: IpAddr) -> (String, Option<String>) {
+        let name = &self.name;
+        // One rule reaches several queues only through an RSS context, which Intel's drivers lack.
+        let engine_count = match self.driver.as_str() {
+            "mlx5_core" => MAX_DEDICATED_QUEUES.min(self.queue_count / 2),
+            _ => 1,
+        };
+        let shared_count = self.queue_count - engine_count;
+        let (set_up, target, limit) = match engine_count {
+            1 => (
+                String::new(),
+                format!("action {shared_count}"),
+                "; it can dedicate one queue, and so one engine",
+            ),
+            _ => (
+                format!(
+                    "context=$(ethtool -X {name} context new start {shared_count} equal {engine_count} | tr -dc 0-9); "
+                ),
+                "context $context".into(),
+                "",
+            ),
+        };
+        let version = if ip.is_ipv4() { 4 } else { 6 };
         let commands = format!(
-            "ethtool -X {name} equal {shared_count}; \
-             ethtool -K {name} ntuple on; ethtool -N {name} flow-type tcp{version} dst-ip {ip} action {shared_count}; echo 'device = \"xdp\"' >tframe.toml"
+            "ip address add NEW_ADDRESS/PREFIX dev {name}; ethtool -X {name} equal {shared_count}; {set_up}\
+             ethtool -K {name} ntuple on; ethtool -N {name} flow-type tcp{version} dst-ip NEW_ADDRESS {target}; \
+             printf 'device = \"xdp\"\\nengines = {engine_count}\\n' >tframe.toml"
         );
         (
-            format!("xdp, because {name} has zero-copy queues and no virtual function"),
+            format!(
+                "xdp on an address of its own, because {name} has zero-copy queues and no virtual function{limit}"
+            ),
             Some(commands),
         )
     }
@@ -113,6 +138,8 @@ mod tests {
             (1, 8, "igb", "packet", ""),
             (25, 8, "ice", "dpdk", "vfio-pci"),
             (25, 0, "ice", "xdp", "action 7"),
+            (25, 0, "ice", "xdp", "dst-ip NEW_ADDRESS"),
+            (25, 0, "mlx5_core", "xdp", "context new start 4 equal 4"),
             (25, 0, "bnxt_en", "packet", ""),
         ] {
             let facts = NicFacts {
