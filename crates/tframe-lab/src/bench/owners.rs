@@ -32,6 +32,14 @@ struct Transfer {
     rest: Schedule,
 }
 
+/// A change of a core's duty that starts later in the schedule.
+struct Change {
+    position: u64,
+    peer: u32,
+    /// The core gains those of them that it lacks, and loses the others.
+    classes: Classes,
+}
+
 struct Inbox {
     sender: Sender<Transfer>,
     /// Reading it is cheaper than polling the channel.
@@ -43,8 +51,8 @@ struct Ownership {
     classes: Vec<Classes>,
     inboxes: Arc<[Inbox]>,
     receiver: Receiver<Transfer>,
-    /// Transfers from cores that were further in the schedule, by ascending position.
-    future_transfers: VecDeque<Transfer>,
+    /// By ascending position.
+    changes: VecDeque<Change>,
     /// Messages that this core had passed when it received their transfer.
     missed: VecDeque<Arrival>,
 }
@@ -86,11 +94,12 @@ impl ScheduleShare {
                 true => (1 << CLASS_COUNT) - 1,
                 false => 0,
             };
+            let classes = Vec::from_iter((0..host_count as usize).map(get_classes));
             Division::Owner(Ownership {
-                classes: (0..host_count as usize).map(get_classes).collect(),
+                classes,
                 inboxes: inboxes.clone(),
                 receiver,
-                future_transfers: VecDeque::new(),
+                changes: VecDeque::new(),
                 missed: VecDeque::new(),
             })
         };
@@ -130,18 +139,12 @@ impl ScheduleShare {
         {
             return Some(arrival);
         }
-        loop {
-            let arrival = self.schedule.pop_due(now_ns)?;
-            let core_count = self.core_count as u64;
-            let is_own = match &mut self.division {
-                Division::Rotation => arrival.index % core_count == self.core as u64,
-                Division::Random => mix_bits(arrival.index) % core_count == self.core as u64,
-                Division::Owner(ownership) => ownership.contains(&arrival),
-            };
-            if is_own {
-                return Some(arrival);
-            }
-        }
+        let (core, core_count) = (self.core as u64, self.core_count as u64);
+        (self.schedule).pop_selected(now_ns, |arrival| match &mut self.division {
+            Division::Rotation => arrival.index % core_count == core,
+            Division::Random => mix_bits(arrival.index) % core_count == core,
+            Division::Owner(ownership) => ownership.contains(arrival),
+        })
     }
 
     /// Takes over what other cores have transferred to this one.
@@ -163,12 +166,22 @@ impl ScheduleShare {
     }
 
     /// Transfers those of this core's messages to `peer` for which `get_owner` names another core.
-    pub fn follow_owner(&mut self, peer: u32, mut get_owner: impl FnMut() -> Option<usize>) {
+    /// It keeps those that are scheduled before `start_ns`.
+    pub fn follow_owner(
+        &mut self,
+        peer: u32,
+        start_ns: u64,
+        mut get_owner: impl FnMut() -> Option<usize>,
+    ) {
         let Division::Owner(ownership) = &mut self.division else {
             return;
         };
-        let own_classes = &mut ownership.classes[peer as usize];
-        if *own_classes == 0 {
+        // A duty can be transferred once it has started, and only once.
+        let changing_classes = (ownership.changes.iter())
+            .filter(|change| change.peer == peer)
+            .fold(0, |classes, change| classes | change.classes);
+        let own_classes = ownership.classes[peer as usize] & !changing_classes;
+        if own_classes == 0 {
             return;
         }
         // Sorting gives each class the same owner on every core, wherever the turns begin.
@@ -176,11 +189,20 @@ impl ScheduleShare {
         owners.sort_unstable();
         let mut first_class = 0;
         for run in owners.chunk_by(|first, second| first == second) {
-            let classes = *own_classes & (((1 << run.len()) - 1) << first_class);
+            let classes = own_classes & (((1 << run.len()) - 1) << first_class);
             first_class += run.len();
             if classes != 0 && run[0] != self.core {
-                *own_classes &= !classes;
-                let (inbox, rest) = (&ownership.inboxes[run[0]], self.schedule.clone());
+                let mut rest = self.schedule.clone();
+                rest.skip_until(start_ns);
+                ownership.add_change(
+                    Change {
+                        position: rest.get_position(),
+                        peer,
+                        classes,
+                    },
+                    self.schedule.get_position(),
+                );
+                let inbox = &ownership.inboxes[run[0]];
                 // This fails only if that core has ended.
                 let _ = inbox.sender.send(Transfer {
                     peer,
@@ -196,28 +218,41 @@ impl ScheduleShare {
 impl Ownership {
     #[inline]
     fn contains(&mut self, arrival: &Arrival) -> bool {
-        let has_started = |transfer: &mut Transfer| transfer.rest.get_position() <= arrival.index;
-        while let Some(transfer) = self.future_transfers.pop_front_if(has_started) {
-            self.classes[transfer.peer as usize] |= transfer.classes;
+        while let Some(change) = self
+            .changes
+            .pop_front_if(|change| change.position <= arrival.index)
+        {
+            self.classes[change.peer as usize] ^= change.classes;
         }
         let classes = self.classes[arrival.destination as usize];
         classes != 0 && classes & get_class(arrival) != 0
     }
 
     /// `position` is that of this core's schedule.
-    fn add_transfer(&mut self, transfer: Transfer, position: u64) {
-        let start = transfer.rest.get_position();
-        if start > position {
-            let index =
-                (self.future_transfers).partition_point(|other| other.rest.get_position() <= start);
-            return self.future_transfers.insert(index, transfer);
+    fn add_change(&mut self, change: Change, position: u64) {
+        if change.position <= position {
+            self.classes[change.peer as usize] ^= change.classes;
+        } else {
+            let index = (self.changes).partition_point(|other| other.position <= change.position);
+            self.changes.insert(index, change);
         }
+    }
+
+    /// `position` is that of this core's schedule.
+    fn add_transfer(&mut self, transfer: Transfer, position: u64) {
         let Transfer {
             peer,
             classes,
             rest,
         } = transfer;
-        self.classes[peer as usize] |= classes;
+        self.add_change(
+            Change {
+                position: rest.get_position(),
+                peer,
+                classes,
+            },
+            position,
+        );
         self.missed.extend(
             rest.take_while(|arrival| arrival.index < position)
                 .filter(|arrival| arrival.destination == peer && get_class(arrival) & classes != 0),
@@ -255,7 +290,10 @@ mod tests {
                 let Some(arrival) = shares[core].pop_due(times_ns[core]) else {
                     break;
                 };
-                shares[core].follow_owner(arrival.destination, || Some(random.usize(..CORE_COUNT)));
+                let start_ns = times_ns[core] * u64::from(random.bool());
+                shares[core].follow_owner(arrival.destination, start_ns, || {
+                    Some(random.usize(..CORE_COUNT))
+                });
                 sent.push(arrival);
             }
             shares.iter_mut().for_each(ScheduleShare::take_transfers);
@@ -267,7 +305,7 @@ mod tests {
     #[test]
     fn new_owner_sends_all_later_messages_of_a_moved_peer() {
         let (mut shares, schedule) = create_shares();
-        shares[1].follow_owner(1, || Some(2));
+        shares[1].follow_owner(1, 0, || Some(2));
         shares[2].take_transfers();
         let is_expected = |arrival: &Arrival| [1, 2].contains(&arrival.destination);
         assert!(
@@ -277,12 +315,27 @@ mod tests {
     }
 
     #[test]
+    fn late_core_keeps_only_its_backlog_of_a_moved_peer() {
+        let schedule = create_shares().1.precompute();
+        let mut shares = ScheduleShare::divide_by_owner(&schedule, CORE_COUNT, 4);
+        shares[1].follow_owner(1, 5_000_000, || Some(2));
+        shares[2].take_transfers();
+        let is_kept = |arrival: &Arrival| arrival.destination == 1 && arrival.time_ns < 5_000_000;
+        let is_moved =
+            |arrival: &Arrival| [1, 2].contains(&arrival.destination) && !is_kept(arrival);
+        assert!(
+            std::iter::from_fn(|| shares[1].pop_due(u64::MAX)).eq(schedule.clone().filter(is_kept))
+        );
+        assert!(std::iter::from_fn(|| shares[2].pop_due(u64::MAX)).eq(schedule.filter(is_moved)));
+    }
+
+    #[test]
     fn owners_of_a_split_peer_share_its_messages_equally() {
         let (mut shares, _) = create_shares();
         let mut turns = (0..CORE_COUNT).cycle();
         for core in [1, 0, 2, 1] {
             turns.next();
-            shares[core].follow_owner(1, || turns.next());
+            shares[core].follow_owner(1, 0, || turns.next());
             shares.iter_mut().for_each(ScheduleShare::take_transfers);
         }
         let count_messages = |share: &mut ScheduleShare| {

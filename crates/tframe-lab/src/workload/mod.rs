@@ -32,7 +32,7 @@ use profile::Profile;
 pub const MAX_MESSAGE_BYTES: u32 = 4 << 20;
 
 /// How many arrivals ahead a precomputed schedule is loaded into the cache.
-const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_DISTANCE: usize = 64;
 
 /// Returns the bytes that a message adds to the load: its payload and 78 bytes per segment.
 pub fn get_load_bytes(length: u32) -> u64 {
@@ -245,13 +245,18 @@ pub struct Schedule {
     next: Option<Arrival>,
 }
 
+#[inline(always)]
+fn prefetch_later_arrival(arrivals: &[Arrival], index: usize) {
+    let later = index + PREFETCH_DISTANCE;
+    tframe_io::prefetch(arrivals.get(later..=later).unwrap_or_default());
+}
+
 impl Schedule {
     fn load_arrival(&mut self, index: u64) {
         self.next = match &mut self.cursor {
             Cursor::Generated(generator) => generator.generate_arrival(index),
             Cursor::Listed(arrivals) => {
-                let later = index as usize + PREFETCH_DISTANCE;
-                tframe_io::prefetch(arrivals.get(later..=later).unwrap_or_default());
+                prefetch_later_arrival(arrivals, index as usize);
                 arrivals.get(index as usize).copied()
             }
             Cursor::Replayed(trace, host) => trace.get_arrival(*host, index),
@@ -260,8 +265,10 @@ impl Schedule {
 
     /// Generates all arrivals of an unread schedule now, so that its clones only read them.
     pub fn precompute(self) -> Self {
+        let mut arrivals = Vec::from_iter(self);
+        tframe_io::request_huge_pages(arrivals.as_mut_ptr().cast(), size_of_val(&arrivals[..]));
         let mut schedule = Self {
-            cursor: Cursor::Listed(Arc::new(self.collect())),
+            cursor: Cursor::Listed(Arc::new(arrivals)),
             next: None,
         };
         schedule.load_arrival(0);
@@ -276,6 +283,44 @@ impl Schedule {
     /// Returns the time of the next arrival, or `None` after the last.
     pub fn get_next_time(&self) -> Option<u64> {
         self.next.map(|arrival| arrival.time_ns)
+    }
+
+    /// Removes the arrivals that are scheduled before `time_ns`.
+    pub fn skip_until(&mut self, time_ns: u64) {
+        if let (Cursor::Listed(arrivals), Some(next)) = (&self.cursor, self.next) {
+            let index = arrivals.partition_point(|arrival| arrival.time_ns < time_ns);
+            self.load_arrival(next.index.max(index as u64));
+        }
+        while time_ns > 0 && self.pop_due(time_ns - 1).is_some() {}
+    }
+
+    /// Like [`pop_due`](Self::pop_due), but discards the arrivals that `is_selected` rejects.
+    #[inline]
+    pub fn pop_selected(
+        &mut self,
+        now_ns: u64,
+        mut is_selected: impl FnMut(&Arrival) -> bool,
+    ) -> Option<Arrival> {
+        let start = self
+            .next
+            .as_ref()
+            .filter(|next| next.time_ns <= now_ns)?
+            .index as usize;
+        let Cursor::Listed(arrivals) = &self.cursor else {
+            return std::iter::from_fn(|| self.pop_due(now_ns)).find(is_selected);
+        };
+        let (mut index, mut selected) = (start, None);
+        while selected.is_none()
+            && let Some(arrival) = arrivals
+                .get(index)
+                .filter(|arrival| arrival.time_ns <= now_ns)
+        {
+            prefetch_later_arrival(arrivals, index);
+            selected = is_selected(arrival).then_some(*arrival);
+            index += 1;
+        }
+        self.next = arrivals.get(index).copied();
+        selected
     }
 
     /// Removes and returns the next arrival if it is scheduled at or before `now_ns`.
