@@ -86,3 +86,17 @@ quarter of the samples. The rest is flat, and largest at the prefetches of a pee
 checksums and the copies. A message is copied twice, to its record and to the transmit buffer, because the
 record outlives the buffer. Three million calls would need records that live in the device's memory, and a
 peer's state in a few cache lines instead of about twenty.
+
+## Rules of particular drivers
+
+Each was checked against the source of DPDK 26.11, and none against a NIC. `drivers.rs` and `interrupt.rs` have them.
+
+| Driver | Rule | Handling |
+|---|---|---|
+| `mlx5` | Disabling an interrupt only reads an event, and arming needs the count of events read | Disable before each enable. The test has a model of that count |
+| `mlx5` | A fatal error is a removal event, sent only on request | Request it, and reopen the port |
+| `iavf` on the 700 series, `bnxt` | Interrupts delay or miss packets | Poll. `busy_poll` needs no rule of its own, because other drivers poll well with a disabled interrupt |
+| `ice` | Descriptors are written back after 4 µs | Pass `rx_low_latency=1` |
+| `ena` | No TSO for IPv6 | Send single segments |
+| `ena` | The watchdog needs `rte_timer_manage` on the logical core that started the port | Documented only |
+| Linux `ice`, `i40e` | A rule matches whole fields, so the low bits of the source address cannot select an `AF_XDP` queue | `doctor` recommends one engine there, and an RSS context on `mlx5` |

@@ -34,6 +34,8 @@ pub struct SimReport {
     pub busy_cores: f64,
     /// Busy fraction of the busiest core of all.
     pub max_core_utilization: f64,
+    /// The same without wake-ups and the fixed cost of passes, which larger batches amortize.
+    pub max_core_work_share: f64,
     /// Most sends and calls without an outcome on one endpoint.
     pub peak_unresolved_messages: u64,
     /// Sessions on kernel TCP when the run ended, counted at both ends.
@@ -69,6 +71,7 @@ impl SimReport {
         let mut counters = Counters::default();
         let mut queueing = Queueing::default();
         let mut impacts = Vec::new();
+        let mut max_work_ns = 0;
         let (mut busy_ns, mut max_busy_ns, mut max_over_mean) = (0, 0, 1.0_f64);
         let (mut peak_unresolved_messages, mut final_fallback_sessions, mut max_idle_passes) =
             (0, 0, 0);
@@ -81,6 +84,7 @@ impl SimReport {
             busy_ns += sum_ns;
             if simulation.observed.contains(&endpoint.program.index) {
                 max_busy_ns = max_busy_ns.max(max_ns);
+                max_work_ns = totals.work_ns.into_iter().fold(max_work_ns, u64::max);
                 max_over_mean = max_over_mean.max(get_ratio(max_ns * engines as u64, sum_ns));
             }
             max_idle_passes = max_idle_passes.max(totals.max_idle_passes);
@@ -133,6 +137,7 @@ impl SimReport {
                 window_ns * u64::from(simulation.get_endpoint_count()),
             ),
             max_core_utilization: get_ratio(max_busy_ns, window_ns),
+            max_core_work_share: get_ratio(max_work_ns, window_ns),
             peak_unresolved_messages,
             final_fallback_sessions,
             unopened_flows: setup.unopened_flow_count,

@@ -53,12 +53,22 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
         simulation.options.steering |= name == "one-queue-steered";
         // The core that receives every packet cannot come down to the mean without steering.
         let is_uneven = is_skewed || name == "one-queue-forwarded";
+        // At 2 million packets a second, that core fills its spare time with passes of one packet each.
+        let has_pass_per_packet = name == "one-queue-forwarded" && !options.small;
         simulation.window.start_ns = duration_ns / 2;
         simulation.observed = peer_count..peer_count + 1;
         Ok(Case::new(name, simulation, move |report| {
             let spread = Figure::new(
                 "busiest core over the mean",
                 report.common.core_load_max_over_mean,
+            );
+            let utilization = Figure::new(
+                "utilization of the busiest core",
+                report.max_core_utilization,
+            );
+            let work_share = Figure::new(
+                "the same without the cost of passes",
+                report.max_core_work_share,
             );
             vec![
                 Figure::require_all_delivered(report),
@@ -67,11 +77,16 @@ pub(super) fn create_cases(options: &ScenarioOptions) -> Result<Vec<Case>> {
                 } else {
                     spread.require_max(1.2)
                 },
-                Figure::new(
-                    "utilization of the busiest core",
-                    report.max_core_utilization,
-                )
-                .require_max(0.95),
+                if has_pass_per_packet {
+                    utilization
+                } else {
+                    utilization.require_max(0.95)
+                },
+                if has_pass_per_packet {
+                    work_share.require_max(0.9)
+                } else {
+                    work_share
+                },
                 Figure::from_short_p99(report),
                 Figure::from_counter(report, "peers_moved"),
                 Figure::from_counter(report, "packets_forwarded"),
