@@ -1,13 +1,15 @@
 //! What happens to an RPC in both directions of the proxy.
 
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, Method, Request, Response, StatusCode};
-use http_body::Frame;
+use http_body::{Body as _, Frame};
 use tonic::body::Body;
 use tonic::{Code, Status};
 
@@ -20,6 +22,9 @@ pub const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 pub const MAX_FRAME_BYTES: u32 = 256 << 10;
 /// Above tframe-tonic's limit, whose status is clearer than HTTP/2's reset.
 pub const MAX_HEADER_LIST_BYTES: u32 = 128 << 10;
+
+/// How long the refusal of a request that is not gRPC waits for the end of that request.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Metadata with this prefix comes only from the proxy.
 const OWN_PREFIX: &str = "tframe-";
@@ -47,6 +52,14 @@ fn is_grpc(request: &Request<Body>) -> bool {
     request.method() == Method::POST && matches!(suffix, Some([] | [b'+' | b';', ..]))
 }
 
+/// HTTP/2 resets a stream whose response ends before its request, and curl then reports that instead of the response.
+async fn discard_body(mut body: Body) {
+    let read_frames = async {
+        while let Some(Ok(_)) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {}
+    };
+    _ = tokio::time::timeout(DISCARD_TIMEOUT, read_frames).await;
+}
+
 /// Checks `request`, passes it to `forward`, and counts the RPC. Every failure becomes a gRPC status.
 pub async fn relay_rpc<F>(
     mut request: Request<Body>,
@@ -62,6 +75,7 @@ where
         let result = forward(request.map(|body| Body::new(RequestBody(body)))).await;
         result.unwrap_or_else(Status::into_http)
     } else {
+        discard_body(request.into_body()).await;
         let status = Status::invalid_argument(
             "the proxy passes only POST with content-type application/grpc",
         );
