@@ -13,7 +13,17 @@ from tframe_checker.load import Load, by_address, mix_lengths
 from tframe_checker.measurements import ResourceMonitor
 from tframe_checker.network import PORT
 from tframe_checker.payload import MAX_BYTES, encode_payload
-from tframe_checker.raw_session import ANNOUNCE, CHUNK, MAX_INTEGER, MISSING, RawSession, encode_frame
+from tframe_checker.raw_session import (
+    ANNOUNCE,
+    CHUNK,
+    MAX_INTEGER,
+    MISSING,
+    VERSION,
+    RawSession,
+    encode_frame,
+    encode_offer,
+    encode_record,
+)
 from tframe_checker.record import CONFIRMED_FRAMED
 from tframe_checker.segment import PSH, SEQUENCE_MODULUS, SYN, Segment
 
@@ -79,14 +89,13 @@ def test_forged_lengths_on_kernel_connections_cost_bounded_memory(lab: Lab) -> N
     lab.start_traffic(pair, 300)
     cluster.run_for(0.2)
     initial_bytes, monitor = pair.server.get_resident_bytes(), ResourceMonitor(pair.server)
-    generator = random.Random(cluster.seed)
+    generator, greeting = random.Random(cluster.seed), encode_record(encode_offer(VERSION))
     for _ in range(20 if lab.is_full else 2):
         with network.router.enter(), ExitStack() as connections:
             for _ in range(300):
                 connection = socket.create_connection((pair.server.host.address, PORT), timeout=5)
                 connections.enter_context(connection)
                 with suppress(ConnectionError):
-                    greeting = connection.recv(4096)
                     filler = generator.choice((b"\xff", b"\x7f", b"\x00", generator.randbytes(61)))
                     prefix = greeting[: generator.randint(0, len(greeting))]
                     connection.sendall(prefix + (filler * 30_000)[: generator.choice((4, 64, 30_000))])

@@ -33,14 +33,18 @@ def test_send_to_another_version_fails_with_both_versions(lab: Lab, version: int
     )
 
 
-def test_responder_states_its_version_and_counts_the_mismatch(lab: Lab) -> None:
+@pytest.mark.parametrize("waits_for_offer", [True, False])
+def test_responder_states_its_version_and_counts_the_mismatch(lab: Lab, waits_for_offer: bool) -> None:
+    """An initiator of version 2 to 4 sends padding, and then waits for the responder's offer."""
     network, cluster = lab.create_network(), lab.cluster
     pair = lab.start_pair(network)
     with network.router.enter(), socket.create_connection((pair.server.host.address, PORT), 5) as connection:
         session = RawSession(connection)
-        offer = session.read_record()
-        assert (offer[0], offer[2], offer[3]) == (OFFER, VERSION, VERSION)
-        session.send_record(encode_offer(VERSION + 1))
+        first_records = waits_for_offer * [bytes([PADDING])]
+        for record in [*first_records, encode_offer(VERSION + 1)]:
+            session.send_record(record)
+            offer = session.read_record()
+            assert (offer[0], offer[2], offer[3]) == (OFFER, VERSION, VERSION)
         with pytest.raises(ConnectionError):
             session.read_record()
     assert '"dropped_version_mismatch": 1' in json.dumps(

@@ -44,6 +44,11 @@ def mix_bits(value: int) -> int:
     return value ^ value >> 31
 
 
+def encode_record(frames: bytes, key: int = 0, position: int = 0) -> bytes:
+    record = struct.pack("!HB", len(frames) + 11, 0) + frames
+    return record + (xxhash.xxh3_64_intdigest(record) ^ mix_bits(key ^ position)).to_bytes(8)
+
+
 class RawSession:
     """Reads and writes records on a connected socket."""
 
@@ -52,7 +57,6 @@ class RawSession:
 
     def run_handshake(self, name: str, *, incarnation: int = 0, claimed_port: int = 0) -> None:
         """Acts as the initiator. With claimed_port, states that it answers probes at that port."""
-        self.read_record()
         local_ip, local_port = self._connection.getsockname()
         # Features, epoch, key, incarnation and fencing token.
         hello = encode_integers(0, 0) + struct.pack("!QQQ", 1, incarnation or local_port, 0)
@@ -95,7 +99,6 @@ class RawSession:
         return frames
 
     def send_record(self, frames: bytes) -> None:
-        record = struct.pack("!HB", len(frames) + 11, 0) + frames
-        checksum = xxhash.xxh3_64_intdigest(record) ^ mix_bits(self._key ^ self._position)
-        self._connection.sendall(record + checksum.to_bytes(8))
-        self._position += len(record) + 8
+        record = encode_record(frames, self._key, self._position)
+        self._connection.sendall(record)
+        self._position += len(record)

@@ -432,7 +432,7 @@ function fallback.dissector(bytes, pinfo, root)
     return bytes:len()
 end
 
--- The accepting side starts every connection with an offer.
+-- Each side starts a connection with an offer.
 fallback:register_heuristic("tcp", function(bytes, pinfo, root)
     if not starts_with_offer(bytes) then
         return false

@@ -186,8 +186,8 @@ pub fn check_sealed(input: &[u8]) -> bool {
 
 /// Decodes frames, those of the handshake included. Each must survive encoding and decoding.
 pub fn check_frames(input: &[u8]) -> bool {
-    let echoed_nonce = Offer::peek_echoed_nonce(input);
-    assert!(echoed_nonce.is_none() || starts_with_offer(input));
+    let offer = Offer::peek(input);
+    assert!(offer.is_none() || starts_with_offer(input));
     let mut reader = Reader(input);
     while !reader.is_empty() {
         let Some(frame) = reader.read_frame() else {

@@ -42,7 +42,7 @@ impl Ring {
 pub(super) struct RingPort {
     pub rings: Vec<Ring>,
     /// The ring of each listening port, and of each port from which a ring has started a flow.
-    port_rings: FxHashMap<u16, usize>,
+    pub port_rings: FxHashMap<u16, usize>,
 }
 
 impl RingPort {

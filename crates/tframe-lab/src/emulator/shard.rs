@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use tframe_fabric::{Checksum, Delivery, DropReason, Header, Stats};
 use tframe_io::ring::RingQueue;
-use tframe_proto::wire::FIRST_RECORD_BYTES;
 
 use super::channel::{Message, Senders};
 use super::ingress::{PayloadArena, Transmission};
@@ -82,19 +81,21 @@ impl Shard {
             .for_each(|ring| ring.queue.prefetch_positions());
         self.iter_rings_mut()
             .for_each(|ring| ring.queue.prefetch_packets());
-        // The first packet of each flow, and those of flows that are not yet steered to their shard.
+        // The first packet from each port, and those of flows that are not yet steered to their shard.
         let mut forwarded = VecDeque::new();
         let ring_count = self.shared.layout.endpoint_count;
         let list_rings = |host| (0..ring_count).map(move |index| (host, index));
         for (host, ring_index) in (0..self.ports.len()).flat_map(list_rings) {
-            let (shared, ring) = (&*self.shared, &mut self.ports[host].rings[ring_index]);
+            let (shared, port) = (&*self.shared, &mut self.ports[host]);
+            let (ring, port_rings) = (&mut port.rings[ring_index], &port.port_rings);
             let packet_count = ring.queue.receive(RING_BATCH, |entry| {
                 let Ok((header, range)) = Header::parse(entry.bytes, Checksum::Offloaded) else {
                     return (result.stats).count_drop(DropReason::Malformed, entry.bytes.len());
                 };
                 let shard = shared.layout.get_shard(&shared.network, host, &header);
                 let (payload, segment_size) = (&entry.bytes[range], entry.segment_size);
-                if shard == self.index && payload.len() != FIRST_RECORD_BYTES {
+                if shard == self.index && port_rings.get(&header.source.port()) == Some(&ring_index)
+                {
                     return self.staging.push(header, payload, segment_size);
                 }
                 let packet = self.arena.create_packet(header, payload);

@@ -72,6 +72,13 @@ impl FallbackPolicy {
         self.is_flow_failure_unexplained
     }
 
+    /// Returns whether nothing since the last flow suggests that the next one fails.
+    pub fn expects_framing(&self) -> bool {
+        self.degradation.is_none()
+            && !self.is_flow_failure_unexplained
+            && self.early_failure_count == 0
+    }
+
     /// Returns why the session is not framed with full-size segments.
     pub fn get_degradation(&self) -> Option<&'static str> {
         self.degradation
@@ -152,7 +159,7 @@ impl FallbackPolicy {
     }
 
     /// Returns whether a segment size remains to be tried.
-    pub(super) fn handle_dial_failed(
+    pub fn handle_dial_failed(
         &mut self,
         now: Nanos,
         failure: DialFailure,

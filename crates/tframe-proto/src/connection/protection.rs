@@ -10,9 +10,8 @@ use super::incarnation::is_default_name;
 use crate::authentication::{AuthenticatedPeer, AuthenticationError, Authenticator, KeyExchange};
 use crate::path::{Cursor, Path, PathLoss};
 use crate::wire::cipher::PathSecrets;
-use crate::wire::frame::{Frame, Reader, Rejection};
+use crate::wire::frame::{Frame, Rejection};
 use crate::wire::hello::Hello;
-use crate::wire::{record, sealed};
 
 /// A record with this many bytes of the exchange fits the buffer of a short record.
 const MAX_FRAME_BYTES: usize = 1024;
@@ -25,7 +24,7 @@ pub const UNAUTHENTICATED: DialFailure =
 pub struct Protection {
     authenticator: Arc<dyn Authenticator>,
     is_initiator: bool,
-    /// Present once both sides have offered credentials.
+    /// Present unless the peer's offer is missing at a responder, or states no credentials.
     exchange: Option<Box<dyn KeyExchange>>,
     /// The initiator's offers and the responder's, as they were on the wire.
     offers: [Vec<u8>; 2],
@@ -45,7 +44,7 @@ impl Protection {
         }
     }
 
-    /// Returns whether the connection is or will be sealed. It then never becomes plaintext.
+    /// Returns whether the connection is or will be sealed. After the peer's offer, that is final.
     pub fn uses_tls(&self) -> bool {
         self.exchange.is_some()
     }
@@ -65,19 +64,25 @@ impl Protection {
         offer.encode(&mut self.offers[usize::from(!self.is_initiator)]);
     }
 
-    /// Handles the peer's offer, whose frame is `bytes`. The first one selects the protection.
-    pub fn handle_offer(&mut self, has_credentials: bool, bytes: &[u8]) -> Result<(), DialFailure> {
-        let offers = &mut self.offers[usize::from(self.is_initiator)];
-        let is_first = offers.is_empty();
-        offers.extend_from_slice(bytes);
-        if is_first && has_credentials {
-            let exchange = self.authenticator.begin_exchange(self.is_initiator);
-            self.exchange = Some(exchange.map_err(|error| self.record_error(error))?);
-        } else if is_first && self.is_initiator {
-            // A responder waits for the hello, which has the checksum key of its `Reject`.
-            self.check_plaintext()?;
-        }
+    /// An initiator calls this before it knows whether the responder has credentials.
+    pub fn begin_exchange(&mut self) -> Result<(), DialFailure> {
+        let exchange = self.authenticator.begin_exchange(self.is_initiator);
+        self.exchange = Some(exchange.map_err(|error| self.record_error(error))?);
         Ok(())
+    }
+
+    /// Selects the protection from the peer's first offer, whose frame is `bytes`.
+    pub fn handle_offer(&mut self, has_credentials: bool, bytes: &[u8]) -> Result<(), DialFailure> {
+        self.offers[usize::from(self.is_initiator)] = bytes.into();
+        match (self.is_initiator, has_credentials) {
+            (false, true) => self.begin_exchange(),
+            (true, false) => {
+                self.exchange = None;
+                self.check_plaintext()
+            }
+            // A responder refuses plaintext at the hello, which has the checksum key of its `Reject`.
+            _ => Ok(()),
+        }
     }
 
     fn check_plaintext(&mut self) -> Result<(), DialFailure> {
@@ -104,14 +109,8 @@ impl Protection {
     /// Fails if the next record has no MAC although the peer is authenticated. A responder that refuses
     /// the initiator's certificate has no secrets, and answers in this way.
     pub fn check_next_record(&mut self, cursor: &Cursor<'_>) -> Result<(), DialFailure> {
-        let record = record::read_length(cursor.bytes)
-            .and_then(|length| cursor.bytes.get(..length))
-            .filter(|bytes| self.peer.is_some() && !sealed::has_sealed_flag(bytes))
-            .and_then(|bytes| record::verify(bytes, 0, cursor.position));
-        match record {
-            Some(record) => {
-                (self.handle_frame(Reader(record.frames).read_frame())).and(Err(UNAUTHENTICATED))
-            }
+        match cursor.peek_unkeyed_record().filter(|_| self.peer.is_some()) {
+            Some(mut reader) => (self.handle_frame(reader.read_frame())).and(Err(UNAUTHENTICATED)),
             None => Ok(()),
         }
     }

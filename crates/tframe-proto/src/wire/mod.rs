@@ -19,9 +19,6 @@ pub use offer::{OFFER_PREFIX, starts_with_offer};
 pub(crate) use plain::HeaderTemplate;
 pub use plain::PlainSegment;
 
-/// The payload length of a flow's first segment in each direction.
-pub const FIRST_RECORD_BYTES: usize = record::OVERHEAD_BYTES + 1;
-
 /// The only protocol version that this implementation speaks.
 pub const VERSION: u8 = 5;
 

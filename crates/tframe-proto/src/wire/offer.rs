@@ -40,7 +40,7 @@ pub struct Offer {
     pub segment_size: u16,
     /// A random value that identifies the sender's handshake, or 0 if the sender declines framing.
     pub nonce: u64,
-    /// The recipient's nonce, or 0 before it has arrived.
+    /// The initiator's nonce, in a responder's offer that follows the initiator's whole flight. Otherwise 0.
     pub echoed_nonce: u64,
 }
 
@@ -82,12 +82,12 @@ impl Offer {
         })
     }
 
-    /// Returns the echoed nonce of the offer that a TCP payload starts with.
+    /// Returns the offer that a TCP payload starts with.
     #[inline(always)]
-    pub fn peek_echoed_nonce(payload: &[u8]) -> Option<u64> {
+    pub fn peek(payload: &[u8]) -> Option<Self> {
         let body = payload
             .get(BODY_OFFSET..)
             .filter(|_| starts_with_offer(payload))?;
-        Some(Self::decode(body)?.echoed_nonce)
+        Self::decode(body)
     }
 }

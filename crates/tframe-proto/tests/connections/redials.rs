@@ -54,7 +54,7 @@ fn fallback_completes_after_its_message_has_timed_out() {
         let destination = Destination::Address(get_address(2));
         network.send_message(client, destination, 50 * MILLISECOND)
     });
-    assert_eq!(outcomes, [Err(FailureReason::Unreachable), Ok(())]);
+    assert_eq!(outcomes, [Err(FailureReason::Timeout), Ok(())]);
 }
 
 #[test]

@@ -3,9 +3,12 @@
 use std::net::SocketAddr;
 
 use super::*;
-use crate::path::WriterSettings;
-use crate::wire::packet::{self, IpHeader, TcpHeader, Timestamps};
-use crate::{MILLISECOND, Packet, SECOND, StreamId};
+use crate::path::{PacketWriter, WriterSettings};
+use crate::timeouts::VERIFICATION_TIMEOUT_NS;
+use crate::wire::VERSION;
+use crate::wire::offer::Offer;
+use crate::wire::packet::{self, IpHeader, PSH, TcpHeader, Timestamps};
+use crate::{MILLISECOND, Output, Packet, SECOND, StreamId};
 
 /// The kernels' sequence numbers of stream position 0, and their clocks at time 0.
 const SEQUENCES: [u32; 2] = [u32::MAX - 50, 7777];
@@ -13,6 +16,23 @@ const CLOCKS: [u32; 2] = [500_000, 900];
 
 fn get_address(side: usize) -> SocketAddr {
     SocketAddr::from(([192, 0, 2, side as u8], 7000))
+}
+
+fn create_hello(side: usize) -> Box<Hello> {
+    Box::new(Hello {
+        features: 0,
+        key: 5 + side as u64,
+        incarnation: 1,
+        fencing_token: 0,
+        epoch: 0,
+        address: get_address(side),
+        bound_address: ([192, 0, 2, 1], 7000).into(),
+        recipient_address: get_address(1 - side),
+        name: side.to_string(),
+        request: None,
+        credentials: None,
+        sender: None,
+    })
 }
 
 #[derive(Default)]
@@ -77,6 +97,7 @@ impl Pair {
         };
         let mut initiator = Handshake::connect(0, create_path(0), create_settings(1), SECOND, None);
         initiator.handle_connected(0, parameters);
+        initiator.begin_exchange(0, create_hello(0)).unwrap();
         Self {
             now: 0,
             step_ns: MILLISECOND,
@@ -100,23 +121,7 @@ impl Pair {
             self.sides[side].poll_step(self.now, &mut cursor, &mut Counters::default())?
         {
             match (step, side) {
-                (Step::SendHello { .. }, 0) | (Step::AdmitHello(_), 1) => {
-                    let hello = Hello {
-                        features: 0,
-                        key: 5 + side as u64,
-                        incarnation: 1,
-                        fencing_token: 0,
-                        epoch: 0,
-                        address: get_address(side),
-                        bound_address: ([192, 0, 2, 1], 7000).into(),
-                        recipient_address: get_address(1 - side),
-                        name: side.to_string(),
-                        request: None,
-                        credentials: None,
-                        sender: None,
-                    };
-                    self.sides[side].send_hello(self.now, hello.into());
-                }
+                (Step::AdmitHello(_), 1) => self.sides[1].answer_hello(self.now, create_hello(1)),
                 (Step::Finish(_), _) => {
                     self.results[side] = Some(Ok(()));
                     break;
@@ -152,7 +157,7 @@ impl Pair {
             bytes,
         ]
         .concat();
-        if self.devices_receive_offers && Offer::peek_echoed_nonce(bytes) == Some(1 + side as u64) {
+        if self.devices_receive_offers && Offer::peek(bytes).is_some() {
             self.sides[side].observe_offer(&Segment::parse(&packet, true).unwrap());
         }
         let position = self.stream_lengths[sender].into();
@@ -177,7 +182,6 @@ impl Pair {
         mut forward: impl FnMut(usize, &mut Vec<u8>) -> bool,
     ) -> Result<(), DialFailure> {
         loop {
-            self.now += self.step_ns;
             let side = (self.now / self.step_ns % 2) as usize;
             let (handshake, mut written, mut buffer) =
                 (&mut self.sides[side], Written::default(), Vec::new());
@@ -195,7 +199,6 @@ impl Pair {
             handshake
                 .path
                 .handle_timers(self.now, 0, &mut Counters::default())?;
-            handshake.send_due_ack(&mut writer);
             handshake
                 .path
                 .send_control(self.now, &mut self.records, &mut writer, |_| {});
@@ -210,6 +213,7 @@ impl Pair {
                         .try_for_each(|packet| self.deliver_packet(1 - side, packet))
                 });
             self.results[1 - side] = self.results[1 - side].or(result.err().map(Err));
+            self.now += self.step_ns;
         }
     }
 }
@@ -224,7 +228,7 @@ fn the_flow_continues_the_kernels_sequence_numbers_and_clocks() {
     for (side, packet) in first_packets.iter().enumerate() {
         let segment = Segment::parse(packet.as_ref().unwrap(), true).unwrap();
         // The responder has received the initiator's two records.
-        let received_bytes = (side * (crate::wire::FIRST_RECORD_BYTES + 1448)) as u32;
+        let received_bytes = (side * (crate::wire::record::OVERHEAD_BYTES + 1 + 1448)) as u32;
         assert_eq!(
             [
                 segment.header.sequence,
@@ -350,7 +354,7 @@ fn only_version_5_is_offered_and_accepted() {
 #[test]
 fn a_slow_handshake_is_weak_evidence_of_a_block() {
     let mut pair = Pair {
-        step_ns: 50 * MILLISECOND,
+        step_ns: 80 * MILLISECOND,
         ..Pair::new()
     };
     assert_eq!(pair.run(|_, _| false), Err(DialFailure::SlowVerification));
@@ -365,6 +369,8 @@ fn a_delayed_handshake_does_not_lengthen_the_timeouts_of_its_stream() {
     };
     pair.sides[0].decline_framing();
     assert_eq!(pair.run(|_, _| true), Ok(()));
+    // The responder would do this at `Bind`.
+    pair.sides[1].measure_rtt(pair.now);
     assert_eq!(
         pair.sides.map(|side| side.path.get_rtt()),
         [MAX_STREAM_RTT_NS; 2]

@@ -18,7 +18,8 @@ use crate::{Config, Nanos};
 #[inline]
 fn get_flow_health(subflow: &Subflow) -> Option<FlowHealth> {
     let path = subflow.session.get_path()?;
-    let flow = path.get_flow()?;
+    // The silence of a new flow is left to its verification.
+    let flow = (path.get_flow()).filter(|_| subflow.dialer.verification.is_none())?;
     Some(FlowHealth {
         is_unanswered: flow.is_unanswered(),
         is_initiator: path.is_initiator(),

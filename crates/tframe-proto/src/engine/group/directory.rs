@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 
-use crate::connection::{FlowPingTable, PingTable, PortMarkTable, Registry};
+use crate::connection::{FlowPingTable, OfferTable, PingTable, PortMarkTable, Registry};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
 use crate::timeouts::{RATIONED_PROBE_GAP_NS, RATIONED_PROBE_TIMEOUT_NS};
@@ -18,8 +18,7 @@ pub struct Directory {
     pub flows: FxHashMap<FlowKey, usize>,
     /// How many open streams have each 4-tuple.
     pub streams: FxHashMap<FlowKey, usize>,
-    /// The engine, index and 4-tuple of each handshake whose device has not yet received the peer's offer.
-    pub nonces: FxHashMap<u64, (usize, u32, FlowKey)>,
+    pub offers: OfferTable,
     /// Bound paths and dials, which is what the flow budget limits.
     pub path_count: usize,
     pub fallback_count: usize,
@@ -39,7 +38,7 @@ pub struct Directory {
 impl Directory {
     pub fn new(registry: Registry) -> Self {
         Self {
-            nonces: FxHashMap::default(),
+            offers: OfferTable::default(),
             registry,
             flows: FxHashMap::default(),
             streams: FxHashMap::default(),

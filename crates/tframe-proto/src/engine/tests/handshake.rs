@@ -5,6 +5,7 @@ use crate::MILLISECOND;
 use crate::PathKind;
 use crate::wire::offer::Offer;
 use crate::wire::packet::{self, IpHeader, Segment};
+use crate::wire::record;
 
 #[test]
 fn peer_that_states_a_separate_link_gets_no_flow_from_a_host_device() {
@@ -30,8 +31,7 @@ fn offer_of_another_connection_does_not_end_a_flow() {
         vec![packet]
     });
     let (now, engine) = (pair.now, &mut pair.engines[1]);
-    engine.accept_stream(now, get_address(5), TcpParameters::new_unrestricted(7000));
-    let nonce = *engine.group.lock_directory().nonces.keys().next().unwrap();
+    let stream = engine.accept_stream(now, get_address(5), TcpParameters::new_unrestricted(7000));
     let mut payload = crate::wire::OFFER_PREFIX[..3].to_vec();
     Offer {
         lowest_version: 0,
@@ -42,9 +42,11 @@ fn offer_of_another_connection_does_not_end_a_flow() {
         window_scale: 0,
         segment_size: 1000,
         nonce: 1,
-        echoed_nonce: nonce,
+        echoed_nonce: 0,
     }
     .encode(&mut payload);
+    record::append_checksum(&mut payload, 0, record::AckPolicy::Immediate, 0, 0);
+    engine.handle_stream_data(now, stream.unwrap(), &payload);
     let ip = IpHeader {
         source: get_address(0).ip(),
         destination: get_address(1).ip(),

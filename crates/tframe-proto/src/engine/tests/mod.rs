@@ -7,6 +7,7 @@ mod credentials;
 mod dead_callers;
 mod deadlines;
 mod drain_waits;
+mod early_bind;
 mod fast_path;
 mod forged_headers;
 mod frame_cost;

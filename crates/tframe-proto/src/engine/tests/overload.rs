@@ -55,7 +55,7 @@ fn lost_burst_is_repaired_after_the_round_trip_falls_below_its_minimum() {
             pair.engines[side].transmit(pair.now, &mut packets);
             pair.now += 5 * MILLISECOND;
             pair.run_streams(side, packets.1);
-            let is_open = pair.engines[0].get_counters().paths_opened > 0;
+            let is_open = side == 0 && pair.engines[1].get_counters().paths_opened > 0;
             for packet in packets
                 .0
                 .iter()

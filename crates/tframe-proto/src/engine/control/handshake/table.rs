@@ -2,12 +2,14 @@
 
 use std::net::SocketAddr;
 
+use crate::Nanos;
 use crate::collections::TimerTree;
-use crate::connection::{Admission, ClosingPath, DialLimiter, DialPlan, Handshake, TableCheck};
+use crate::connection::{
+    Admission, ClosingPath, DialLimiter, DialPlan, Handshake, OfferKey, TableCheck,
+};
 use crate::event::SubflowId;
 use crate::path::Path;
 use crate::wire::hello::Hello;
-use crate::{Nanos, StreamId};
 
 #[derive(Clone, Copy)]
 pub struct Dial {
@@ -18,14 +20,12 @@ pub struct Dial {
 
 pub struct Opening {
     pub handshake: Handshake,
-    pub nonce: u64,
+    /// Present while the directory leads the peer's offer to this handshake.
+    pub offer_key: Option<OfferKey>,
     pub dial: Option<Dial>,
     /// An initiator's hello.
     pub sent_hello: Option<Box<Hello>>,
     pub admission: Option<Box<Admission>>,
-    pub released_stream: Option<StreamId>,
-    /// When the current step first timed out.
-    pub overdue_since: Option<Nanos>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "entries are boxed")]

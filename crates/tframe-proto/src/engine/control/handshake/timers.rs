@@ -1,6 +1,8 @@
 //! The timeouts of handshakes. A connected one is never abandoned only because its peer is slow.
 
 use super::table::Entry;
+use std::net::SocketAddr;
+
 use crate::Nanos;
 use crate::connection::{DialFailure, DialPurpose, MessageFailure};
 use crate::engine::Engine;
@@ -13,6 +15,16 @@ use crate::timeouts::{
 
 /// For how long an offer is awaited while pings run.
 const OVERDUE_OFFER_NS: Nanos = OFFER_TIMEOUT_NS - OFFER_PING_DELAY_NS;
+
+/// A new connection whose peer has not answered in time.
+struct OverdueDial {
+    peer: SubflowId,
+    address: SocketAddr,
+    opened_at: Nanos,
+    /// When the current step first timed out.
+    since: Nanos,
+    rtt_ns: Nanos,
+}
 
 impl Engine {
     pub(in crate::engine) fn handle_handshake_timers(&mut self, now: Nanos, index: u32) {
@@ -52,7 +64,7 @@ impl Engine {
     pub(in crate::engine) fn abandon_overdue_dial(&mut self, now: Nanos, id: SubflowId) {
         let overdue = self.control.handshakes.iter().find(|(_, entry)| {
             matches!(entry, Entry::Opening(opening)
-                if opening.overdue_since.is_some()
+                if opening.handshake.overdue_since.is_some()
                     && opening.admission.is_none()
                     && opening.dial.is_some_and(|dial| dial.peer == id))
         });
@@ -64,8 +76,69 @@ impl Engine {
         }
     }
 
+    /// Checks a flow that was bound early, and ends it as a failed handshake would have ended.
+    #[inline]
+    pub(in crate::engine) fn verify_bound_flow(&mut self, now: Nanos, index: u32) -> Option<()> {
+        let subflow = self.data.subflows.get_mut(index)?;
+        let verification = (subflow.dialer.verification.as_mut())
+            .filter(|verification| now >= verification.get_poll_time())?;
+        let path = subflow.session.get_path_mut();
+        let Some(path) = path.and_then(|path| (!verification.poll_flow(now, path)).then_some(path))
+        else {
+            subflow.dialer.verification = None;
+            return Some(());
+        };
+        if now < verification.deadline {
+            return None;
+        }
+        let failure = verification.explain_timeout(now, path);
+        let dial = OverdueDial {
+            peer: subflow.id,
+            address: subflow
+                .dialer
+                .address
+                .unwrap_or(path.get_key().get_remote()),
+            opened_at: path.get_open_time(),
+            since: *verification.overdue_since.get_or_insert(now),
+            rtt_ns: path.get_rtt(),
+        };
+        let deadline = self.extend_wait(now, dial, failure);
+        let dialer = &mut self.data.subflows.get_mut(index)?.dialer;
+        match deadline {
+            Some(deadline) => dialer.verification.as_mut()?.deadline = deadline,
+            None => {
+                dialer.fallback.handle_dial_failed(now, failure, false);
+                self.handle_path_loss(now, index, PathLoss::Unverified);
+            }
+        }
+        None
+    }
+
     /// Gives a dial that has timed out with `failure` more time if its peer may only be slow.
     fn extend_dial(&mut self, now: Nanos, index: u32, failure: DialFailure) -> Option<()> {
+        let opening = self.control.handshakes.activate_opening(index)?;
+        let dial = (opening.dial).filter(|dial| dial.plan.purpose == DialPurpose::Session)?;
+        let dial = OverdueDial {
+            peer: dial.peer,
+            address: dial.address,
+            opened_at: opening.handshake.get_path().get_open_time(),
+            since: *opening.handshake.overdue_since.get_or_insert(now),
+            rtt_ns: opening.handshake.get_kernel_rtt(),
+        };
+        let deadline = self.extend_wait(now, dial, failure)?;
+        let opening = self.control.handshakes.activate_opening(index)?;
+        opening.handshake.set_deadline(deadline);
+        Some(())
+    }
+
+    /// Pings the peer of `dial`, and returns the next deadline unless `failure` is final.
+    #[cold]
+    fn extend_wait(
+        &mut self,
+        now: Nanos,
+        dial: OverdueDial,
+        failure: DialFailure,
+    ) -> Option<Nanos> {
         let (min_responsive_ns, min_interval_ns) = match failure {
             DialFailure::Lost(PathLoss::Stalled) => (OVERDUE_OFFER_NS / 2, MAX_HANDSHAKE_PING_NS),
             DialFailure::FramingBlocked | DialFailure::SlowVerification
@@ -75,15 +148,10 @@ impl Engine {
             }
             _ => return None,
         };
-        let opening = self.control.handshakes.activate_opening(index)?;
-        let deadline = opening.handshake.get_path().get_open_time() + HANDSHAKE_TIMEOUT_NS;
-        let dial = opening
-            .dial
-            .filter(|dial| dial.plan.purpose == DialPurpose::Session && now < deadline)?;
-        let (since, rtt_ns) = (
-            *opening.overdue_since.get_or_insert(now),
-            opening.handshake.get_kernel_rtt(),
-        );
+        let OverdueDial { since, rtt_ns, .. } = dial;
+        if now >= dial.opened_at + HANDSHAKE_TIMEOUT_NS {
+            return None;
+        }
         if let Some(subflow) = self.data.subflows.find(dial.peer) {
             subflow.dialer.redial.handle_accepted_dial();
         }
@@ -126,11 +194,6 @@ impl Engine {
             self.apply_message_failure(dial.peer.index, Some(MessageFailure::FailFast));
         }
         let interval_ns = ((now - since) / 2).clamp(min_interval_ns, MAX_HANDSHAKE_PING_NS);
-        self.control
-            .handshakes
-            .activate_opening(index)?
-            .handshake
-            .set_deadline(now + interval_ns);
-        Some(())
+        Some(now + interval_ns)
     }
 }

@@ -1,0 +1,185 @@
+//! The part of a handshake that runs on the stream: the offers, the key exchange and the hellos.
+
+use super::verification::Verification;
+use super::{Handshake, State, Step};
+use crate::Nanos;
+use crate::authentication::AuthenticationError;
+use crate::connection::failure::DialFailure;
+use crate::connection::protection::{Protection, UNAUTHENTICATED};
+use crate::connection::takeover::Positions;
+use crate::timeouts::{HANDSHAKE_TIMEOUT_NS, OFFER_PING_DELAY_NS};
+use crate::wire::VERSION;
+use crate::wire::frame::Frame;
+use crate::wire::hello::Hello;
+use crate::wire::offer::Offer;
+
+impl Handshake {
+    /// Queues an initiator's first flight. With credentials, `hello` waits for the responder's offer and
+    /// for the key exchange.
+    pub fn begin_exchange(&mut self, now: Nanos, hello: Box<Hello>) -> Result<(), DialFailure> {
+        self.send_offer(true);
+        match &mut self.protection {
+            None => self.send_hello(now, hello),
+            Some(protection) => {
+                protection.begin_exchange()?;
+                self.deferred_hello = Some(hello);
+                self.send_tls_frames();
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks for the responder's offer alone, which shows that its process runs.
+    pub fn request_offer(&mut self) {
+        self.path.push_handshake_frame(Frame::Padding, 0);
+    }
+
+    /// Queues a responder's hello.
+    pub fn answer_hello(&mut self, now: Nanos, hello: Box<Hello>) {
+        if !self.path.is_sealed() || self.must_withdraw_framing() {
+            self.send_offer(true);
+        }
+        self.send_hello(now, hello);
+        self.deadline = now + HANDSHAKE_TIMEOUT_NS;
+        self.state = match self.can_frame() {
+            true => State::AwaitingFlow,
+            false => State::AwaitingBind,
+        };
+    }
+
+    /// Returns why this side has ended the handshake as [`UNAUTHENTICATED`], if it has.
+    pub fn take_authentication_error(&mut self) -> Option<AuthenticationError> {
+        self.protection.as_mut()?.take_error()
+    }
+
+    pub fn build_offer(&self) -> Offer {
+        Offer {
+            has_credentials: self.protection.is_some(),
+            ..self.takeover.build_offer()
+        }
+    }
+
+    /// Returns whether this side has declined framing since its last offer.
+    pub(super) fn must_withdraw_framing(&self) -> bool {
+        self.has_offered_framing && !self.proposes_framing()
+    }
+
+    /// A responder echoes the nonce only if its kernel acknowledges all that the initiator has written.
+    pub(super) fn send_offer(&mut self, follows_whole_flight: bool) {
+        let mut offer = self.build_offer();
+        if self.path.is_initiator() || !follows_whole_flight {
+            offer.echoed_nonce = 0;
+        }
+        self.has_offered_framing = offer.nonce != 0;
+        let frame = Frame::Offer(offer.into());
+        if let Some(protection) = &mut self.protection {
+            protection.record_own_offer(&frame);
+        }
+        self.path.push_handshake_frame(frame, 0);
+    }
+
+    fn send_hello(&mut self, now: Nanos, hello: Box<Hello>) {
+        self.path.set_receive_key(hello.key);
+        self.path.push_handshake_frame(Frame::Hello(hello), 0);
+        (self.hello_sent_at, self.deadline) = (now, now + OFFER_PING_DELAY_NS);
+    }
+
+    /// Returns the protection if the connection is or will be sealed.
+    pub(super) fn get_tls(&mut self) -> Option<&mut Protection> {
+        (self.protection.as_deref_mut()).filter(|protection| protection.uses_tls())
+    }
+
+    fn send_tls_frames(&mut self) {
+        let frames = self.get_tls().map_or(Vec::new(), Protection::take_frames);
+        if !frames.is_empty() && self.state == (State::Exchanging { is_offer_due: true }) {
+            self.state = State::Exchanging {
+                is_offer_due: false,
+            };
+            self.send_offer(true);
+        }
+        if let Some(stream) = self.path.get_stream_mut() {
+            stream.has_small_segments = true;
+        }
+        for frame in frames {
+            self.path.push_handshake_frame(frame, 0);
+        }
+    }
+
+    /// Handles an offer in the record at `position`. The last one gives the flow's parameters.
+    pub(super) fn handle_offer(&mut self, offer: Offer, position: u64) -> Result<(), DialFailure> {
+        if !(offer.lowest_version..=offer.highest_version).contains(&VERSION) {
+            return Err(DialFailure::VersionMismatch(offer.highest_version));
+        }
+        let positions = Positions {
+            received: position as u32,
+            ..self.get_stream_positions().unwrap_or_default()
+        };
+        (self.takeover).handle_offer(offer, positions, self.path.get_key());
+        Ok(())
+    }
+
+    /// Selects the protection from the peer's first offer, whose frame has `bytes`.
+    pub(super) fn select_protection(
+        &mut self,
+        now: Nanos,
+        offer: Offer,
+        bytes: &[u8],
+    ) -> Result<Step, DialFailure> {
+        let is_initiator = self.path.is_initiator();
+        match &mut self.protection {
+            Some(protection) => protection.handle_offer(offer.has_credentials, bytes)?,
+            // The initiator's hello waits until it knows that this side has no credentials.
+            None if offer.has_credentials && !is_initiator => self.send_offer(false),
+            None => {}
+        }
+        self.state = if self.get_tls().is_some() {
+            let is_offer_due = !is_initiator;
+            State::Exchanging { is_offer_due }
+        } else {
+            if let Some(hello) = self.deferred_hello.take() {
+                self.send_hello(now, hello);
+            }
+            State::AwaitingHello
+        };
+        Ok(Step::CheckOffer { nonce: offer.nonce })
+    }
+
+    /// Passes a frame to the key exchange. Once the peer is authenticated, every further record is sealed.
+    pub(super) fn continue_exchange(
+        &mut self,
+        now: Nanos,
+        frame: Frame<'_>,
+    ) -> Result<(), DialFailure> {
+        let result = (self.get_tls().ok_or(UNAUTHENTICATED)?).handle_frame(Some(frame));
+        self.send_tls_frames();
+        if !result? {
+            return Ok(());
+        }
+        let secrets = self.get_tls().ok_or(UNAUTHENTICATED)?.export_secrets()?;
+        let [stream_ciphers, flow_ciphers] = secrets.into_ciphers(self.path.is_initiator());
+        self.path.begin_sealing(stream_ciphers);
+        (self.state, self.flow_ciphers) = (State::AwaitingHello, Some(flow_ciphers));
+        if let Some(hello) = self.deferred_hello.take() {
+            self.send_hello(now, hello);
+            self.overdue_since = None;
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_hello(
+        &mut self,
+        now: Nanos,
+        mut hello: Box<Hello>,
+    ) -> Result<Step, DialFailure> {
+        self.path.set_send_key(hello.key);
+        if let Some(protection) = &mut self.protection {
+            protection.check_hello(&mut hello, &self.path)?;
+        }
+        if self.path.is_initiator() {
+            self.measure_rtt(now);
+            let verification = Verification::new(now, now.saturating_sub(self.hello_sent_at));
+            (self.state, self.verification) = (State::AwaitingFlow, Some(verification.into()));
+        }
+        Ok(Step::AdmitHello(hello))
+    }
+}

@@ -1,0 +1,57 @@
+# A handshake of three round trips
+
+**Problem.** A new pair's first call took five round trips and about 19 packets: the responder's offer, the hellos and the
+flow's verification all came first. TLS would have added a sixth, and leaving a failed path makes handshakes more frequent.
+
+## How the responder finds the flow
+
+The responder used to speak first so that the initiator's offer could echo its nonce, by which its device recognized the segment.
+
+| Option | Verdict |
+| --- | --- |
+| No observation: route the stream's own 4-tuple, and take the segment whose record verifies at position 0 | On paper. It needs no table, but the responder cannot match a RST or a message that overtakes a lost `Bind`, and NAT in its input chain ends framing |
+| An unsealed offer at the start of the flow | On paper. The flow's first segment would be part plaintext, and would reach the kernel on every device |
+| **Keep the initiator's offer until a stream yields its nonce** | Two generations of 2 MiB. A flood of forged offers can evict one, which costs an attempt |
+
+That offer echoes the SYN-ACK's timestamp, which is as old as the accept queue, so the responder takes its clock from the first framed segment.
+
+The initiator now proposes framing before it knows the responder. It can still need to decline: behind a distant proxy, or if the
+responder states a separate link. It does so with a second offer. The responder's socket also receives the first framed segments, but their
+checksums are for other positions, so it reads its stream until a record fails.
+
+## Messages behind `Bind`
+
+An earlier prototype dropped the verification, and took 1.3 to 3.5 s to fall back through a proxy. Now one `Verification` runs either in the
+handshake or beside the session's first messages, with the same deadline, pings and scores. On a session's flow it is polled every 25 ms, so the data path has
+one more flag to test and no timer of its own.
+
+| Messages wait for the verification if | Reason |
+| --- | --- |
+| The session has a stream | An unverified flow would interrupt it |
+| Framing has just failed, or the hellos took over 15 ms | The attempt must be strong evidence, and there may be time for only one |
+| The responder does not state the dialled address | After a block, a load balancer may select another backend, and a sent message cannot move to it |
+| Another subflow than the dialling one answers | Found by `test_floating_address_moves_to_another_host`: that subflow's redial used a 4-tuple that the server still had, and recovery took 1.04 s instead of 0.93 |
+| The dial replaces a flow on a failed path | It must find out whether its port has a working path |
+| No message waits | Nothing is gained, and `connect` then reports the path that lasts |
+
+The price: where framing is blocked, a first message with a timeout under about 250 ms now fails with delivery `unknown` instead of `no`.
+
+## A wrong guess about the first round trip
+
+The flow's first estimate was the least of two or three steps, up to 25 ms. I expected one sample to do as well. But
+`senders_that_outnumber_the_packets_of_a_timeout_keep_their_goodput` fell below its bound of 0.738 in 13 of 18 seeds. That test depends on handshakes
+that are congested enough to [keep probes from collapsing the link](bugs/slow-link-incast-collapses.md), and the new ones are lighter. Simulated, 12 seeds:
+
+| Limit of the first estimate | Goodput of 90 senders |
+| --- | --- |
+| 15 ms | 0 to 0.62 |
+| 25 ms | 0.63 to 0.75 |
+| 25 ms, and a sample from each needless probe | 0.72 to 0.76 |
+| 35 ms | 0.746 to 0.755 |
+| **50 ms** | 0.749 to 0.755 |
+
+After the changes for leaving a failed path, 25 ms gave 0 to 0.75, and the share of refusals was 0.80 to 0.81 at 35 ms and 0.84 to 0.85 at 50, against a bound of 0.82.
+A flow whose hello had met a pause then stalled too late (`--traffic nat-client`, seed 174), so an initiator also limits its estimate to four times the duration of its `connect`.
+
+The simulator's kernel reports no round trip for a new connection, unlike Linux. With a
+sample from the SYN, all 18 seeds had a goodput of 0. That was not traced, and the old handshake was not run with it.
