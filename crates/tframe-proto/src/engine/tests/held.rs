@@ -152,6 +152,21 @@ fn outage_fails_no_held_reply() {
 }
 
 #[test]
+fn held_long_reply_that_moves_between_engines_counts_as_no_short_message() {
+    let mut pair = create_small_pair();
+    hold_replies(&mut pair, 1, 100_000, 30 * SECOND);
+    let engine = &mut pair.engines[0];
+    let subflow = engine.data.subflows.iter().next().unwrap();
+    let budget = &mut engine.delivery.receive_budget;
+    let expected_usage = budget.get_usage();
+    for is_added in [false, true] {
+        subflow.account_received(is_added, budget);
+        assert_eq!(budget.get_usage(), expected_usage);
+        assert_eq!(budget.has_held_messages(), is_added);
+    }
+}
+
+#[test]
 fn held_replies_soon_leave_half_of_the_budget() {
     let mut pair = create_small_pair();
     hold_replies(&mut pair, 6, LONG_BYTES, 60 * SECOND);
