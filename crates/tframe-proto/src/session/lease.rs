@@ -64,6 +64,8 @@ pub struct Lease {
     /// An offset that is not too low, for times that must not come early. `clock_offset_ns` starts at the
     /// lower bound of its first echo, which can be a whole round trip too low.
     upper_offset_ns: Option<i64>,
+    /// The upper bound that the path's first token gives. It counts if the first echo is more delayed.
+    first_upper_offset_ns: Option<i64>,
     /// The peer's clock in its last two echoes, the earlier first.
     echo_clocks_us: [u64; 2],
     /// Before this offset plus `subtract_drift(time)`, the peer's clock has certainly not reached `time`.
@@ -99,7 +101,7 @@ impl Lease {
     pub fn forget_peer_clock(&mut self) {
         self.proven_offset_ns = None;
         self.clock_offset_ns = None;
-        self.upper_offset_ns = None;
+        (self.upper_offset_ns, self.first_upper_offset_ns) = (None, None);
     }
 
     /// `has_default_name` refers to this endpoint.
@@ -166,6 +168,7 @@ impl Lease {
             token.held_since = now;
             token.is_time_valid = true;
             self.timed_token = Some(*token);
+            (self.first_upper_offset_ns).get_or_insert(now as i64 - convert_to_nanos(token.value));
         }
     }
 
@@ -290,7 +293,8 @@ impl Lease {
     fn update_upper_offset(&mut self, now: Nanos, peer_clock_us: u64) -> bool {
         let sample_ns = now as i64 - convert_to_nanos(peer_clock_us);
         let least_ns = self.clock_offset_ns.unwrap_or(sample_ns) + self.uncertainty_ns as i64;
-        let offset_ns = (self.upper_offset_ns.unwrap_or(sample_ns))
+        let offset_ns = (self.upper_offset_ns.or(self.first_upper_offset_ns))
+            .unwrap_or(sample_ns)
             .max(least_ns)
             .min(sample_ns);
         let has_changed = (self.upper_offset_ns)
