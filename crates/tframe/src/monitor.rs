@@ -116,6 +116,7 @@ struct Shared {
     published: Condvar,
     /// Sends that were refused with backpressure before they reached an engine.
     refusal_count: AtomicU64,
+    shard_opening_count: AtomicU64,
     is_superseded: AtomicBool,
 }
 
@@ -151,6 +152,7 @@ impl Monitor {
             signals,
             published: Condvar::new(),
             refusal_count: 0.into(),
+            shard_opening_count: 0.into(),
             is_superseded: false.into(),
         });
         let mut endpoints = LOCAL_ENDPOINTS.lock();
@@ -170,6 +172,10 @@ impl Monitor {
         if error == SendError::Backpressure {
             self.0.refusal_count.fetch_add(1, Ordering::Relaxed);
         }
+    }
+
+    pub(crate) fn count_shard_opening(&self) {
+        self.0.shard_opening_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Must precede every event that shows the supersession.
@@ -220,6 +226,7 @@ impl Monitor {
     pub fn get_status(&self) -> EndpointStatus {
         let mut status = self.collect_snapshots();
         status.is_superseded |= self.is_superseded();
+        status.shard_openings = self.0.shard_opening_count.load(Ordering::Relaxed);
         status.tls =
             (self.0.watcher.upgrade()).map(|watcher| TlsStatus::new(watcher.get_reloader()));
         if let Some(engine) = status.engines.first_mut()
@@ -262,6 +269,7 @@ impl Monitor {
             device: info.device.clone(),
             uptime_ns: now - self.0.start_time,
             is_superseded: false,
+            shard_openings: 0,
             tls: None,
             engines: Vec::new(),
             peers: Vec::new(),

@@ -23,6 +23,9 @@ pub struct EndpointStatus {
     /// Whether the endpoint has stopped, because a peer knows a later process of its name.
     #[serde(default)]
     pub is_superseded: bool,
+    /// How often an engine has opened shards for an [`Endpoint`](crate::Endpoint)'s contending threads.
+    #[serde(default)]
+    pub shard_openings: u64,
     /// `None` without a `[tls]` table.
     #[serde(default)]
     pub tls: Option<crate::TlsStatus>,

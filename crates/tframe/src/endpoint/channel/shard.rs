@@ -192,6 +192,7 @@ impl Channel {
         self.update_reply_capacity(&state);
         self.notifications.sharded_count.fetch_add(1, Relaxed);
         drop(state);
+        self.get_monitor().count_shard_opening();
         self.wake_receivers();
         true
     }
