@@ -173,6 +173,39 @@ fn rig_host_submits_from_any_thread_and_from_tokio_tasks() {
     }
 }
 
+#[cfg(feature = "dpdk")]
+#[test]
+fn rig_host_ends_its_forwarding_with_flow_rules_and_reports_its_time() {
+    let _cores = lock_core_count(3);
+    if tframe_io::list_allowed_cpus().unwrap().len() < 3 {
+        // The previous test checks the error.
+        return;
+    }
+    // Behind one NAT address, every peer hashes to one queue. Without rules, about 40% of the packets are forwarded.
+    let directory = tempfile::tempdir().unwrap();
+    let network = "inside_hosts = 60\n[nic]\nrss_fields = \"addresses\"\n";
+    std::fs::write(directory.path().join("network.toml"), network).unwrap();
+    let arguments = "bench --json --peers 60 --attach vhost --cores 2 --network network.toml \
+                     --workload fan-out --link-gbps 0.2 --warmup-ms 1500 --duration-ms 2000";
+    let output = create_command(directory.path(), arguments)
+        .output()
+        .unwrap();
+    let report = check_report(arguments, &output);
+    let slices = report["slices"].as_array().unwrap().iter();
+    let forwarded_counts =
+        slices.filter_map(|slice| slice["host"]["counters"]["packets_forwarded"].as_u64());
+    assert!(forwarded_counts.sum::<u64>() > 100, "{report}");
+    assert!(
+        report["forwarded_packet_ratio"].as_f64().unwrap() < 0.05,
+        "{report}"
+    );
+    assert_eq!(report["core_time"].as_array().unwrap().len(), 2);
+    assert!(
+        report["core_time"][0]["shares"]["input"].as_f64() > Some(0.0),
+        "{report}"
+    );
+}
+
 #[test]
 fn trace_is_replayed_and_captured() {
     let directory = tempfile::tempdir().unwrap();

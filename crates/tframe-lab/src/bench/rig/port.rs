@@ -61,7 +61,7 @@ impl<'a> ShardPort<'a> {
         };
     }
 
-    /// Marks the next packet of `peer` that contains the label with `stamp`.
+    /// Marks the next packet of `peer` that contains the label with `stamp`, or with TLS, any payload.
     pub fn trace_message(&mut self, peer: u32, stamp: u64) {
         if self.traced_messages.len() == MAX_TRACED_MESSAGES {
             self.traced_messages.remove(0);
@@ -88,7 +88,12 @@ impl<'a> ShardPort<'a> {
                 }
             }
             let is_in_segment = |&mut (sender, stamp): &mut (u32, u64)| {
-                sender == peer && memchr::memmem::find(payload, &stamp.to_le_bytes()).is_some()
+                sender == peer
+                    && match shared.authenticator {
+                        // An engine sends its short messages first, unless their window is full.
+                        Some(_) => !payload.is_empty(),
+                        None => memchr::memmem::find(payload, &stamp.to_le_bytes()).is_some(),
+                    }
             };
             let traced_message = self.traced_messages.extract_if(.., is_in_segment).last();
             let rss = shared.network.get_rss();
