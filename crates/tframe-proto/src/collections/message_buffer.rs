@@ -136,14 +136,15 @@ impl BufferPool {
         waker.into_iter().for_each(Waker::wake);
     }
 
-    fn take_buffer(&self, class: usize) -> Vec<u8> {
+    /// `demand` is 1 if the buffer counts towards the reserve now, and otherwise 0.
+    fn take_buffer(&self, class: usize, demand: usize) -> Vec<u8> {
         let capacity = get_class_capacity(class);
         let Some(mut state) = self.try_lock_class(class) else {
             return Vec::with_capacity(capacity);
         };
         let buffer = state.buffers.pop();
         state.least_count = state.least_count.min(state.buffers.len());
-        state.demand += 1;
+        state.demand += demand;
         state.reserve_count = (state.reserve_count).max(compute_reserve(class, state.demand));
         let needs_refill = 4 * state.buffers.len() < 3 * state.reserve_count
             && !std::mem::replace(&mut state.is_refill_due, true);
@@ -180,10 +181,27 @@ impl BufferPool {
 
     /// Returns an empty buffer with room for `length` bytes, and for less than twice as many.
     pub fn allocate_buffer(&self, length: usize) -> Vec<u8> {
+        self.allocate_with_demand(length, 1)
+    }
+
+    /// The same for a message that a peer has only announced. It counts towards the reserve at
+    /// `add_received_demand`, so that a peer cannot make the pool map memory that it never fills.
+    pub(crate) fn allocate_announced_buffer(&self, length: usize) -> Vec<u8> {
+        self.allocate_with_demand(length, 0)
+    }
+
+    fn allocate_with_demand(&self, length: usize, demand: usize) -> Vec<u8> {
         find_class(length).map_or_else(
             || Vec::with_capacity(length),
-            |class| self.take_buffer(class),
+            |class| self.take_buffer(class, demand),
         )
+    }
+
+    /// Records that an announced message of `length` bytes is complete.
+    pub(crate) fn add_received_demand(&self, length: usize) {
+        if let Some(mut state) = find_class(length).and_then(|class| self.try_lock_class(class)) {
+            state.demand += 1;
+        }
     }
 
     /// Returns the contents of `buffer`, which becomes idle when the last clone is dropped.
@@ -209,7 +227,7 @@ impl BufferPool {
     }
 
     pub(super) fn allocate_record_buffer(&self) -> Vec<u8> {
-        self.take_buffer(0)
+        self.take_buffer(0, 1)
     }
 
     /// Keeps the reserve for an engine that has used `count` records in its last trim interval.
@@ -370,6 +388,22 @@ mod tests {
         let last_time = std::iter::successors(Some(0), |&now| pool.trim_buffers(now)).last();
         assert!(last_time < Some(3 * TRIM_INTERVAL_NS));
         assert_eq!(count_idle_buffers(&pool, LENGTH), 0);
+    }
+
+    #[test]
+    fn announced_messages_build_a_reserve_only_if_they_arrive() {
+        const LENGTH: usize = 1 << 20;
+        for (arrives, expected) in [(false, 0..=0), (true, 6..=MAX_RESERVE_COUNT)] {
+            let pool = BufferPool::default();
+            for _ in 0..100 {
+                drop(pool.allocate_announced_buffer(LENGTH));
+                if arrives {
+                    pool.add_received_demand(LENGTH);
+                }
+                pool.refill_buffers();
+            }
+            assert!(expected.contains(&count_idle_buffers(&pool, LENGTH)));
+        }
     }
 
     #[test]
