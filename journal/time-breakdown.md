@@ -27,6 +27,44 @@ A busy share on the rig is no measure of spare capacity, because a core with tim
 
 So the hosts are busy, and each must be given less to do: no forwarding between engines, fewer instructions, and shorter passes. The links' queues come second.
 
-## Questions for many machines
+## On 500 machines
 
-One machine cannot show whether 800 separate kernels connect from cold and carry `lanmark`, up to which rate, and why the last of them are last.
+One machine cannot show whether separate kernels connect from cold and carry `lanmark`, up to which rate, and why the last of them are last. **800 machines were refused, and 500
+was the limit.** Each had one AMD Zen 4 core, on a tunnelled network with an MTU of 1,500 and an idle round trip of 1 to 4 ms. The tunnel runs on that core, so these rates are a
+thousandth of the main job's and say nothing about 50 µs. Five machines had broken links to some of the others. Each column is one run of
+
+```sh
+benchmarks/fleet_breakdown.py record DIRECTORY tframe fleet run --workload lanmark --workload-gbps G --duration-s 8 --warm-up-s 3 --timeout-ms 3000 ...
+```
+
+from no connections, with G from 0.00625 to 0.1. The code had paced grants, path replacement and the first form of the [new handshake](handshake.md). The baseline's calls exclude the warm-up, and ours do not.
+
+| Calls per second and machine | 250 | 1,000 | 1,000 with TLS | 4,000 | `tcp-tuned`, 1,000 | `tcp-tuned`, 4,000 |
+|---|---|---|---|---|---|---|
+| Calls | 993,633 | 3,880,195 | 3,694,589 | 13,082,282 | 2,499,091 | 9,774,532 |
+| **Failed** | 0.4% | **2.9%** | **8.5%** | 7.9% | **0.2%** | 1.8% |
+| Session ends that used TCP, of about 250,000 | 6,137 | 52,842 | 113,794 | 100,984 | | |
+| Short round trip, ms: p1, which is the limit | 1.1 | 1.6 | 2.1 | 93 | 1.1 | 33 |
+| p50; p99 | 3.9; 742 | 30; infinite | 63; infinite | 2,388; infinite | 3.6; 340 | 371; infinite |
+| Start-up: the first second's short calls had ended on half of the machines; 90%; the last, s. The limit is 1.0 | 1.3; 2.6; 4.3 | 4.0; 4.0; 6.8 | 4.0; 4.9; 9.2 | 4.2; 4.8; 7.7 | | |
+| Traffic: the last outcome on half; 90%; the last, s. The limit is 8.0 | 9.5; 10.9; 11.1 | 10.9; 11.0; 12.1 | 11.0; 11.0; 13.1 | 12.0; 12.1; 12.3 | | |
+| The best 90% of the machines, % of the core: computing | 5 | 5 | 7 | 4 | 3 | 2 |
+| Sending and receiving, in the kernel | 6 | 6 | 6 | 7 | 5 | 5 |
+| Other programs, which is the tunnel | 31 | 50 | 50 | 53 | 45 | 56 |
+| Taken by the hypervisor | 10 | 29 | 31 | 36 | 13 | 36 |
+| Disk | 0 | 0 | 0 | 0 | 0 | 0 |
+| Idle, waiting for the schedule or for replies | 48 | 10 | 7 | 0 | 35 | 1 |
+| Beside those: the transport was ready, and waited for the core | 23 | 55 | 63 | 93 | 30 | 81 |
+
+At 2061f5c, on the same machines, 0.3% and 2.7% failed at 250 and 1,000 calls a second, and 4,086 and 32,174 session ends used TCP. So the new handshake did not help here, and falls back more often.
+
+**Why the last were last.** At 250 calls a second they were slower machines: the hypervisor took 10% from the best 90%, 16% from the others and 42% from the last. Five machines received 19% of the slow calls.
+From 1,000 on, every machine waited for a call's timeout of 3 s, so the tail is failures and not speed.
+
+**What binds.** The tunnel, whose cost is per packet, and stalls of 100 to 400 ms. This is traffic that tframe handles badly, and worse than TCP. A stall during a handshake reads as a middlebox:
+of the logged causes, 214 were "the framed handshake is slow and gets no answer" and 74 "kernel TCP passes". Each fallback and each recovery is another connection, which adds load. At 1,000 calls a second an endpoint sent
+346 SYNs for 250 dials and 27,000 packets for 7,800 calls. A quarter of the failures are `unreachable`, after unanswered dials that TCP would have repeated until the timeout.
+
+**Promises.** A further run of 14 s at 500 calls a second had TLS, five kills with restarts and five pauses of 2 s. `tframe fleet merge` and the outside checker found no loss, duplicate, corruption, stale delivery or false
+outcome in its 3,364,391 calls, of which 4.5% failed. **Both report 293 outcomes that came over 1 s after their timeout**, on two machines whose loop stood for 150 to 400 ms at a time for several seconds. The check
+excuses only pauses above 300 ms. Whether starvation explains all of that delay is not established. The other runs' records were not checked.
