@@ -3,12 +3,13 @@
 //! The offers select the protection, and nothing authenticates them while they travel. So their bytes
 //! are the context of the exported secrets: after a change, the first sealed record fails.
 
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use super::failure::DialFailure;
 use super::incarnation::is_default_name;
 use crate::authentication::{AuthenticatedPeer, AuthenticationError, Authenticator, KeyExchange};
-use crate::path::{Cursor, Path, PathLoss};
+use crate::path::{Cursor, PathLoss};
 use crate::wire::cipher::PathSecrets;
 use crate::wire::frame::{Frame, Rejection};
 use crate::wire::hello::Hello;
@@ -130,9 +131,16 @@ impl Protection {
         (exchange.export_secrets(&context)).map_err(|error| self.record_error(error))
     }
 
-    /// Sets the `sender` of the peer's `hello`, and checks that it owns the name. An initiator also
-    /// checks that it may answer at the dialled address of `path`.
-    pub fn check_hello(&mut self, hello: &mut Hello, path: &Path) -> Result<(), DialFailure> {
+    /// Checks that an authenticated responder may answer at the dialled `address`. This precedes the hellos,
+    /// because an endpoint whose dial was redirected to itself gets none.
+    pub fn check_responder(&mut self, address: IpAddr) -> Result<(), DialFailure> {
+        let responder = self.peer.as_ref().filter(|_| self.is_initiator);
+        (responder.map_or(Ok(()), |peer| peer.0.check_address(address)))
+            .map_err(|error| self.record_error(error))
+    }
+
+    /// Sets the `sender` of the peer's `hello`, and checks that it owns the name.
+    pub fn check_hello(&mut self, hello: &mut Hello) -> Result<(), DialFailure> {
         hello.sender = self.peer.clone();
         let Some(AuthenticatedPeer(peer)) = &self.peer else {
             return self.check_plaintext();
@@ -140,11 +148,8 @@ impl Protection {
         // Only the whole form is exempt. Otherwise any name could be taken with a suffix.
         let is_default = is_default_name(&hello.name, hello.incarnation)
             && (hello.name.rsplit_once('@'))
-                .is_some_and(|(address, _)| address.parse::<std::net::SocketAddr>().is_ok());
-        let mut result = peer.check_name(Some(hello.name.as_str()).filter(|_| !is_default));
-        if self.is_initiator {
-            result = result.and_then(|()| peer.check_address(path.get_key().remote_ip));
-        }
-        result.map_err(|error| self.record_error(error))
+                .is_some_and(|(address, _)| address.parse::<SocketAddr>().is_ok());
+        (peer.check_name(Some(hello.name.as_str()).filter(|_| !is_default)))
+            .map_err(|error| self.record_error(error))
     }
 }

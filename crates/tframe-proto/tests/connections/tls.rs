@@ -293,6 +293,10 @@ fn policy_limits_principals_and_addresses_but_not_the_endpoint_itself() {
     fleet.assert_refused(judge, 2, judge, "not in allowed_principals");
     assert_eq!(fleet.network.send_to_host(index, 1), Ok(()));
     fleet.assert_refused(judge, 3, judge, "not in expected_principals");
+    // A party on the path redirects the dial to the endpoint itself.
+    fleet.network.forwarded_address = Some((get_address(3), judge));
+    fleet.network.run_for(SECOND);
+    fleet.assert_refused(judge, 3, judge, "search may not answer");
     assert_eq!(fleet.network.send_to_host(judge, 1), Ok(()));
     assert_eq!(fleet.list_senders(judge), [Some(INDEX), Some(SEARCH)]);
 }

@@ -155,7 +155,10 @@ impl Handshake {
         if !result? {
             return Ok(());
         }
-        let secrets = self.get_tls().ok_or(UNAUTHENTICATED)?.export_secrets()?;
+        let remote_ip = self.path.get_key().remote_ip;
+        let protection = self.get_tls().ok_or(UNAUTHENTICATED)?;
+        protection.check_responder(remote_ip)?;
+        let secrets = protection.export_secrets()?;
         let [stream_ciphers, flow_ciphers] = secrets.into_ciphers(self.path.is_initiator());
         self.path.begin_sealing(stream_ciphers);
         (self.state, self.flow_ciphers) = (State::AwaitingHello, Some(flow_ciphers));
@@ -173,7 +176,7 @@ impl Handshake {
     ) -> Result<Step, DialFailure> {
         self.path.set_send_key(hello.key);
         if let Some(protection) = &mut self.protection {
-            protection.check_hello(&mut hello, &self.path)?;
+            protection.check_hello(&mut hello)?;
         }
         if self.path.is_initiator() {
             self.measure_rtt(now);
