@@ -82,6 +82,8 @@ define_counters! {
     peers_moved,
     /// Connections dialled.
     syns_sent,
+    /// Flights of TLS handshakes that were verified or answered. Each takes about 0.2 ms.
+    tls_flights,
     /// Paths bound to a session.
     paths_opened,
     /// Flows reset for lack of progress.

@@ -107,7 +107,7 @@ impl Core {
             .arrived_count
             .saturating_sub(counters.packets_forwarded)
             * processing_ns
-            + counters.paths_opened * self.costs.handshake_ns
+            + counters.tls_flights * self.costs.tls_flight_ns
             + counters.timers_expired * self.costs.timer_ns
             + counters.handoffs_received * self.costs.handoff_work_ns;
         self.now += total_ns.saturating_sub(std::mem::replace(&mut self.counted_ns, total_ns));

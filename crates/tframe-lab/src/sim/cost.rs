@@ -53,8 +53,8 @@ pub struct CostTable {
     pub stream_call_ns: u64,
     /// Delay until a core sees work that another core has handed to it. Neither is busy for it.
     pub handoff_ns: u64,
-    /// One side of a TLS handshake, charged when its path opens.
-    pub handshake_ns: u64,
+    /// Verifying or answering one of the three flights of a TLS handshake.
+    pub tls_flight_ns: u64,
 }
 
 impl CostTable {
@@ -76,7 +76,7 @@ impl CostTable {
             kilobyte_ns: 70,
             stream_call_ns: 7000,
             handoff_ns: 300,
-            handshake_ns: 0,
+            tls_flight_ns: 0,
         };
         let add_kernel = |transmit_packet_ns, receive_packet_ns| Self {
             transmit_packet_ns,
@@ -109,7 +109,7 @@ impl CostTable {
             self.transmit_packet_ns += 130;
             self.receive_packet_ns += 130;
             self.kilobyte_ns += 85;
-            self.handshake_ns += 380_000;
+            self.tls_flight_ns += 250_000;
         }
         self
     }
@@ -131,7 +131,7 @@ impl CostTable {
             kilobyte_ns,
             stream_call_ns,
             handoff_ns,
-            handshake_ns,
+            tls_flight_ns,
         } = &mut self;
         for cost in [
             poll_ns,
@@ -148,7 +148,7 @@ impl CostTable {
             kilobyte_ns,
             stream_call_ns,
             handoff_ns,
-            handshake_ns,
+            tls_flight_ns,
         ] {
             *cost = (*cost as f64 * factor).round() as u64;
         }

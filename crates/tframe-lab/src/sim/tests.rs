@@ -333,6 +333,22 @@ fn create_incast(hosts: u32) -> RunOptions {
 }
 
 #[test]
+fn simultaneous_tls_dials_of_a_whole_fleet_all_frame_within_a_second() {
+    let run = RunOptions {
+        cold: true,
+        tls: true,
+        ..create_incast(800)
+    };
+    let report = run_simulation(&run, SimOptions::default());
+    assert_eq!(
+        report.common.measurements.messages.delivered, 799,
+        "{report}"
+    );
+    assert_eq!(report.common.fallback_sessions, 0, "{report}");
+    assert!(report.common.measurements.completion_us < 1e6, "{report}");
+}
+
+#[test]
 fn a_warm_start_measures_no_handshake() {
     let run = RunOptions {
         link_gbps: Some(0.01),
