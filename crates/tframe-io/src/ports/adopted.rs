@@ -11,7 +11,7 @@ use socket2::{Protocol, SockRef, Socket, Type};
 
 use super::{
     ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, SequenceReader,
-    bind_dial_sockets, bind_socket, describe_failure, replace_port,
+    bind_dial_sockets, bind_socket, describe_failure, grow_descriptor_table, replace_port,
 };
 use crate::bpf::PortTable;
 use crate::error::{Context, Error};
@@ -111,6 +111,7 @@ impl Ports {
     /// Like [`reserve`](Self::reserve), and leaves what needs privileges to [`adopt`](Self::adopt).
     pub fn reserve_for_daemon(address: SocketAddr, dial_port_count: usize) -> Result<Self, Error> {
         let (port, listener) = bind_socket(address)?;
+        grow_descriptor_table(&listener);
         describe_failure(listener.listen(ACCEPT_BACKLOG), address)?;
         let mut ports = Self::new_unfiltered(replace_port(address, port), listener);
         for (port, socket) in bind_dial_sockets(address, dial_port_count)? {
