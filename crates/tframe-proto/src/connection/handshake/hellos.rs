@@ -126,6 +126,7 @@ impl Handshake {
         bytes: &[u8],
     ) -> Result<Step, DialFailure> {
         let is_initiator = self.path.is_initiator();
+        self.was_offer_late = self.takeover.is_offer_late(now);
         match &mut self.protection {
             Some(protection) => protection.handle_offer(offer.has_credentials, bytes)?,
             // The initiator's hello waits until it knows that this side has no credentials.

@@ -26,6 +26,7 @@ mod repath;
 mod replies;
 mod sealing;
 mod shutdown;
+mod stalling_hosts;
 
 use std::net::SocketAddr;
 
