@@ -61,4 +61,27 @@ A peer's reported holding time stays covered, because a slow sender is no queue 
 
 The rule depends on the device, which is a stated fact. A kernel device's delay is a wake-up or the cost of its system calls, which sending less does not remove.
 
+## Other traffic
+
+Simulated, one run each, as utilization; short p99; 32-64 KiB p99. The traces are those of `benchmarks/create_trace.py --hosts 32 --duration-ms 25`. The right column also has the
+other changes up to 39d3820, such as the rings between engines.
+
+| From time 0 | 2061f5c | With paced grants |
+|---|---|---|
+| `lanmark`, 32 hosts, 60 ms | 0.743; 29.6; 668 | 0.748; 26.2; 261 |
+| `hot-spots` | 0.746; 33.3; 623 | 0.752; 29.2; 358 |
+| `waves` | 0.790; 43.5; 995 | 0.793; 31.9; 758 |
+| `mid-sized` | 0.797; 35.6; 2,343 | 0.798; 31.7; 1,983 |
+| `dominant-peer` | 0.649; 1,106; 8,520 | 0.666; 1,065; 6,128 |
+| `key-value`, 12 hosts | 0.785; 41.5; 2,966 | 0.795; 32.3; 1,663 |
+| `--oversubscription 2.5` | 0.766; 35.3; 627 | 0.767; 34.3; 212 |
+| 1 Gb/s, ring | 0.780; 270; 2,671 | 0.780; 262; 2,441 |
+| No stated rate, ring | 0.776; 23.0; 156 | 0.773; 23.4; 163 |
+| One pair at 100 Gb/s, 12 engines | 0.446; 733; 96,469 | 0.471; 85; 971 |
+| 50 µs of interrupt moderation | 0.743; 137; 3,342 | **0.687**; 85; 1,507 |
+| `lanmark-4x`, 8 hosts, without steering | 0.551; infinite | **0.458**; infinite |
+
+The last two lose throughput, and kept up under neither rule. In shorter runs, covering the core's queue again gave 0.714 for 0.674 with moderation, at a p99 of 125 for 84, and 0.51 for 0.43 on `lanmark-4x`.
+Adding the interrupt delay to the pace's depth gave nothing (0.669), and a depth of 30 bursts 0.706.
+
 **What stands in the way.** Near the p99 of a run with 114 µs, the links' queues are 6 µs. Host 0's receive ring and input take 43, late submission 19, its output 12, and the rig's peers and NIC 23.
