@@ -9,6 +9,7 @@ use crate::Nanos;
 use crate::collections::RecordId;
 use crate::driver::Class;
 use crate::timeouts::BLOCKED_FLOW_NS;
+use crate::wire::record::AckPolicy;
 
 const MIN_WINDOW_SEGMENTS: u32 = 2;
 /// Congestion marks leave the short class this many segments, since other traffic may cause them.
@@ -345,6 +346,23 @@ impl Sender {
         self.retransmitted_bytes += u64::from(span.length);
         self.transmission_count = self.transmission_count.wrapping_add(1);
         Some(span)
+    }
+
+    /// Follows the peer's repetition of a record, which shows that an acknowledgment was lost. If a
+    /// record with the background policy has carried it, its probe is now due as after a prompt one.
+    #[cold]
+    pub fn expedite_probe(&mut self, now: Nanos) {
+        let Some(&span) = self.get_first_span() else {
+            return;
+        };
+        if span.ack_policy == AckPolicy::Background
+            && now >= span.sent_at + self.rtt.get_upper_bound()
+        {
+            let ack_policy = AckPolicy::Prompt;
+            self.scoreboard.replace_span(0, Span { ack_policy, ..span });
+            let due_at = (self.timer).compute_due_time(&self.rtt, span.sent_at, ack_policy);
+            self.timer.lower_deadline(due_at.max(now));
+        }
     }
 
     /// Runs the loss timers. An acknowledgment may be waiting in this host's input queue for
