@@ -31,6 +31,8 @@ ATTEMPT_COUNT = 6
 SAMPLE_PACKETS = 96
 MIN_SAMPLE_PACKETS = 32
 SAMPLE_EMPTY_PASSES = 9
+# A longer pass makes up for a preemption, and would take minutes to step through.
+MAX_PASS_INSTRUCTIONS = 250_000
 RATE_OPTIONS = {
     "caller": [],
     "replier": ["--role", "replier"],
@@ -96,7 +98,7 @@ def step_passes(thread_id: int, peers_id: int, poll_address: int, vdso: range) -
     # Steps are several times faster if tracer and thread share a CPU.
     os.sched_setaffinity(0, os.sched_getaffinity(thread_id))
     current, step_count, poll_stack, clock_call = Pass(), 0, 0, None
-    while True:
+    while len(current.addresses) < MAX_PASS_INSTRUCTIONS:
         wait_for_stop(PTRACE_SINGLESTEP)
         address, step_count = registers[RIP], step_count + 1
         if address == poll_address:
@@ -116,13 +118,13 @@ def step_passes(thread_id: int, peers_id: int, poll_address: int, vdso: range) -
 
 def sample_passes(passes: Iterator[Pass], is_empty: bool) -> tuple[list[int], int]:
     """Returns executed addresses, and the number of packets or passes that they are for."""
-    next(passes)  # It is incomplete.
+    next(passes, None)  # It is incomplete.
     if is_empty:
         empty_passes = (each.addresses for each in passes if each.packet_count == 0)
         samples = sorted((next(empty_passes) for _ in range(SAMPLE_EMPTY_PASSES)), key=len)
         return samples[SAMPLE_EMPTY_PASSES // 2], 1
     total = Pass()
-    while total.packet_count < SAMPLE_PACKETS and (each := next(passes)).packet_count > 0:
+    while total.packet_count < SAMPLE_PACKETS and (each := next(passes, Pass())).packet_count > 0:
         total.packet_count += each.packet_count
         total.addresses += each.addresses
     if total.packet_count < MIN_SAMPLE_PACKETS:
@@ -178,7 +180,7 @@ def count_instructions(binary: Path, subject: str) -> dict[str, float]:
         # After a preemption the host reads all its input before it sends, and the count is too low.
         if subject == "empty-pass" or counts.get(hex(transmit_offset), 0) >= counts.get(hex(poll_offset), 1):
             return counts
-    raise RuntimeError(f"none of {ATTEMPT_COUNT} samples of {subject} was complete; use idle CPUs")
+    raise RuntimeError(f"none of {ATTEMPT_COUNT} samples of {subject} was complete; use five idle CPUs")
 
 
 def print_profile(binary: Path, counts: dict[str, float]) -> None:
