@@ -47,13 +47,6 @@ impl Engine {
         );
     }
 
-    /// Returns the least excess of a round trip over its path's minimum since the last call, if any was
-    /// measured. No packet of those round trips has waited longer in the device.
-    #[inline]
-    pub fn take_round_trip_excess(&mut self) -> Option<Nanos> {
-        self.bulk.link_state.take_round_trip_excess()
-    }
-
     #[inline(never)]
     pub(crate) fn receive_packet(
         &mut self,
