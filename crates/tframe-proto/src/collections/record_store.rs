@@ -18,6 +18,9 @@ use crate::wire::record::{self, AckPolicy};
 /// Bounds how long one trim stalls the engine.
 const MAX_TRIMMED_RECORDS: usize = 8192;
 
+/// Enough for a short message of the median length.
+const PREFETCH_BYTES: usize = 640;
+
 /// The low byte of a generation identifies the store, and is never zero.
 const GENERATION_STEP: u32 = 1 << 8;
 
@@ -159,6 +162,11 @@ impl RecordStore {
         if record.reference_count == 0 {
             record.generation = NonZeroU32::new(id.generation.get().wrapping_add(GENERATION_STEP))
                 .unwrap_or(NonZeroU32::MAX);
+            // The next message is written here, and the buffer has often left the cache since its transmission.
+            let start = record.bytes.as_ptr();
+            for offset in (0..PREFETCH_BYTES).step_by(64) {
+                branches::prefetch_write_data::<u8, 0>(start.wrapping_add(offset));
+            }
             self.free.push(id.index);
         }
     }
