@@ -110,3 +110,43 @@ with time to spare runs smaller batches. Input phases of over 20 µs filled 9% o
 
 A label gives a message's stamp, so the peers find the packet of a traced message by searching the payload for it. The other direction needs no search,
 because a peer's engine delivers a message while it reads its packet.
+
+## The device side, and what was not changed
+
+A profile of eight cores at 0.80, on a machine without AVX-512, is flat. The largest entries are where a cache line is first touched:
+
+| Part | Share, % |
+|---|---|
+| Copies, of which the application makes one of three for each short message | 8.7 |
+| The virtio driver: its descriptors, its header and two fences | 6.7 |
+| Checksums | 5.1 |
+| The clock | 5.0 |
+| Prefetch instructions that wait for a free miss buffer | 4.5 |
+| The link state that all engines share | 4.5 |
+| Comparing payloads | 3.1 |
+| Reading the schedule, which every core does whole | 3.5 |
+
+No device change could gain more than a few percent, so bursts, ring sizes and long segments stayed as they were. The schedule is now scanned in place and in
+huge pages, which was not measured alone.
+
+A TSC clock in the host process gave a p50 of 38 and 37 µs against 58 and 48 in two pairs of runs, but those without it were at the edge of a collapse. The
+clock's 4% in an overloaded host cannot explain that difference, and two thirds of its reads there are the rig's own. It was not kept.
+
+**Overload.** Two cores hold 0.80 of 8 Gb/s. At 10 Gb/s they delivered 0.36, with passes of 15 to 45 ms on one core while the other was 35% idle. A late pass
+queued its input, whose dispatch from cold memory made the next pass late. The generator made it worse: a core that was over 20 ms late kept submitting for
+peers that had moved. It now transfers their future messages and keeps only its backlog. That alone did not end the collapse: 0.43 and 0.72 at 11 Gb/s.
+
+**Other traffic.** One run each of 2 or 3 s. The binary also had a change of the balancer that moved 370 to 2,100 peers a second on eight cores. Flow rules cannot follow that, and
+3 to 11% of the packets were forwarded.
+
+| Run | Holds | Utilization | Short p50, µs | Short p99, µs | Limit |
+|---|---|---|---|---|---|
+| `query` | Yes | 0.79 | 21 | 77 | |
+| `bursty` | Yes | 0.80 | 25 | 110 | |
+| `--stall-ms 20` | Yes | 0.80 | 24 | 146 | |
+| `fan-out` | Yes | 0.80 | 34 | 169 | |
+| `skewed` | No | 0.63 | 58 | 141,558 | The rig: one peer's engine has 61% of the traffic |
+| `key-value` | No | 0.36 | 9,962 | Infinite | Host 0's CPU, at 6 million messages a second |
+| `--submit any` | No | 0.77 | 143 | Infinite | Host 0's CPU |
+| `--tls` | No | 0.52 | 3,244 | Infinite | Host 0's CPU |
+| Four cores, at loads of 0.4 to 0.8 | No | 0.33 to 0.40 | 5,177 to 20,316 | Infinite | Host 0's CPU, with 5,000 to 19,000 page faults a second |
