@@ -55,3 +55,8 @@ A flow whose hello had met a pause then stalled too late (`--traffic nat-client`
 
 The simulator's kernel reports no round trip for a new connection, unlike Linux. With a
 sample from the SYN, all 18 seeds had a goodput of 0. That was not traced, and the old handshake was not run with it.
+
+## The offer in the connection's last ACK
+
+`TCP_QUICKACK` 0 before `connect` lets the offer complete the connection. It saved no packet, because the responder's kernel then acknowledged the offer
+by itself. Behind pasta, a first message took 1.22 s instead of 0.24 in three of three runs. That was reverted.

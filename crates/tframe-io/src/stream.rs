@@ -35,9 +35,6 @@ struct TcpInfo {
     send_segment_size: u32,
     _counters: [u32; 12],
     rtt_us: u32,
-    _statistics: [u32; 39],
-    /// 0 before Linux 5.4.
-    send_window: u32,
 }
 
 /// Bits of `TcpInfo::options`.
@@ -84,10 +81,6 @@ pub(crate) fn configure_connection(stream: &TcpStream) -> io::Result<TcpParamete
     sys::set_receive_buffer(stream, window)?;
     let clamp = window as libc::c_int;
     sys::set_option(stream, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, clamp)?;
-    if info.send_window == 0 {
-        // A SYN proxy opens its window only after the ACK, which the dial has deferred.
-        sys::set_option(stream, libc::IPPROTO_TCP, libc::TCP_QUICKACK, 1)?;
-    }
     // Each step of a handshake then carries the acknowledgment of the previous one.
     sys::set_option(stream, libc::IPPROTO_TCP, libc::TCP_QUICKACK, 0)?;
     Ok(TcpParameters {
