@@ -2,8 +2,7 @@
 
 **Problem.** Every payload is in clear text, so no service that uses mutual TLS can move. TLS over the flow
 would make it a byte stream again: a lost segment would block every later record, and a segment could not name
-its own offset. This entry covers the record layer. The key exchange is separate, so only tests can turn it on
-(`Config::test_secrets`).
+its own offset. This entry covers the record layer. The [key exchange](tls-exchange.md) has its own.
 
 ## The unit
 
@@ -55,7 +54,7 @@ that is 8 bytes lower. Records are built before their path is known, and their d
 
 ## The interface to a key exchange
 
-A handshake calls `Handshake::begin_sealing` with a `PathSecrets`. `PathSecrets::export_with` lends its
+A handshake gets a `PathSecrets` from its exchange. `PathSecrets::export_with` lends its
 zeroizing buffer to the TLS exporter. The type is not `Clone`, is consumed, and prints nothing. Frames that are
 already queued stay unsealed, so a TLS `Finished` and a sealed `Hello` can share a flight.
 
@@ -121,6 +120,39 @@ and the encryption itself 7 to 11%. Prefetching `Ciphers` cut the two functions 
 rates changed by +13, +9, −3 and −1%. aws-lc-rs does not expose the context's address, so that cannot be prefetched. The next things
 to try are a cipher whose expanded keys are plain memory, such as ipsec-mb, and sealing straight into the device's buffer.
 
+## Prefetching the keys
+
+With 800 peers, aws-lc's set-up took 0.96 of the time of the cipher itself, and with 40 peers 0.43. The difference is the first
+read of a key's ten cache lines. `tframe-aead` calls the same C functions as aws-lc-rs, with a context whose address it knows.
+Messages per second and core of `tframe rate --device ring --tls`, alternated in one binary on three busy cores of an EPYC with AVX-512:
+
+| Variant | Five runs, in millions | Ratios |
+| --- | --- | --- |
+| No prefetch | 1.86, 1.34, 0.84, 1.03, 1.37 | |
+| Both keys, two packets ahead | 2.19, 2.29, 1.03, 1.38, 1.93 | 1.18, 1.71, 1.23, 1.34, 1.40 |
+
+The profile predicted only 8%; the peers gain too, and the machine was noisy. Prefetching the next segment of a 4 MiB message
+gained nothing (0.90 to 1.26 for the plaintext, 0.97 to 1.12 with the output), and was removed.
+
+## Cost on idle machines
+
+Wall-clock on a 32-core EPYC guest of the Zen 3 generation, in three alternated pairs. The hypervisor disturbed the first two.
+
+| Measure | Plaintext | `--tls` | Ratios | Target |
+| --- | --- | --- | --- | --- |
+| `rate --device dpdk`, millions of messages/s per core | 1.55, 1.90, 2.19 | 0.94, 1.19, 1.28 | 0.61, 0.63, 0.58 | 0.6 |
+| `rate --device packet` | 0.42, 0.53, 0.49 | 0.19, 0.37, 0.44 | 0.45, 0.70, 0.90 | 0.87 |
+| `rate --device dpdk --peers 4 --size 4194304`, messages/s | 792, 664, 854 | 250, 350, 372 | 0.32, 0.53, 0.44 | 0.7 |
+| The rig, eight cores, load 0.8: utilization | 0.80, 0.80, 0.80; held twice | 0.43, 0.39, 0.64; never held | | Holds |
+| The same at load 0.5 | Held three times | 0.47, 0.50, 0.50, with 68,000 to 403,000 refusals | | |
+
+Simulated with the costs of a processor that has AVX-512, 16 hosts with six cores have a p99 of 26.6 µs, against 23.2 in plaintext.
+
+What stands in the way: in the quiet pair, TLS adds 325 ns to a short message and 520 ns to a segment. At the rig's 2 million
+messages and 0.8 million segments a second in each direction that is about two cores, and its eight have no such slack. The refusals at
+load 0.5 were not traced. aws-lc uses VAES only together with AVX-512, so Zen 3 runs its 128-bit code; the estimate of 0.95
+cores assumed the wide code. ring 0.17.14 has VAES for AVX2, and is the next thing to measure on such processors.
+
 ## Checks
 
 - 12,500 sealed fault schedules audited 44 million nonces without a reuse (simulated). One seed broke a promise, and
@@ -129,5 +161,4 @@ to try are a cipher whose expanded keys are plain memory, such as ipsec-mb, and 
   The other one requires the payload in a capture.
 - libFuzzer ran `sealed` 4.6 million times and `flow` 337,000 times, without a finding.
 
-Before users can turn it on: the simulator charges no time for the cipher, the Wireshark dissector does not know sealed
-records, and the ring emulator recognizes a flow's first record by `FIRST_RECORD_BYTES`, which is 8 bytes too few.
+The Wireshark dissector does not know sealed records.

@@ -2,7 +2,7 @@
 
 **Problem.** Any host that can connect can take a name, and one `Reject` frame stops a named endpoint.
 [Sealed paths](sealed-records.md) need secrets that only an authenticated peer has. `tframe-tls` provides
-them. It does no I/O, and nothing uses it until the handshake carries its bytes.
+them, behind the trait `Authenticator`, so the protocol core reads no certificate or wall clock.
 
 ## Choices
 
@@ -34,6 +34,46 @@ with rustls alone. The target is 0.9 ms, and this crate has not been measured on
 Loading verifies the endpoint's own chain in both roles, so an expired certificate, a missing intermediate or a
 missing key usage fails with its path instead of at every peer. The roots must therefore include the endpoint's own.
 The PEM parser's errors quote the offending line, which may be key material, so they are replaced.
+
+## Wiring it into an endpoint
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Authenticating the offers | A last field of `Hello` that repeats them. The exporter's context | The context: no field, no comparison to forget, and it covers bytes that this version does not understand |
+| Where the principal lives | A parameter of each admission. A field of the received `Hello` that is not on the wire | The field, because both hellos already reach the verdict, the claim and the identity |
+| An endpoint's files and the daemon | Paths, which the daemon would open with its own privileges. Contents over a second connection. Contents on the control socket | The control socket. A second connection races with a reattachment. The daemon refuses a `[tls]` table of its own, which would otherwise look as if it protected clients |
+| Noticing new files | inotify. Polling | Polling, which also follows a swapped symbolic link. Two equal readings are needed, because a partly written file of roots is valid and would end paths |
+| After a change of roots | Reconnect every path, which costs 0.3 core-seconds for 799 peers. Verify the stored chains on the engines, one in a pass. Verify them on a thread | The thread. An engine reads one flag every 250 ms. Paths end 0.9 to 1.2 s after the file changes |
+| Fixed secrets for `faults` | Keep them beside TLS, or run real TLS | Real TLS with Ed25519, whose flights have one length. 400 seeds still take seconds |
+
+Holes that were found while wiring it, each now with a test in `tests/connections/tls.rs`:
+
+- Default names were exempt from the name check, and any name counted as default if it ended in `@` and its own
+  incarnation. So anyone could take `spiffe://…/search#1@0123…`. Only `ADDRESS@INCARNATION` is exempt now.
+- Believing only authenticated reports of a supersession was not enough. A plaintext process could take the name at a
+  permissive third party, which then stopped the owner over a sealed path. Such a successor now replaces only a silent
+  owner, and does not supersede it.
+- `expected_principals` was checked at the responder's hello. A dial that is redirected to the endpoint itself gets no hello,
+  so the endpoint confirmed its own messages for that address. The check now follows the exchange.
+- A refused initiator's sealed hello failed at the responder, whose reset discarded the alert. A refused stream is no longer parsed.
+- The PEM parser silently skips a section after a byte order mark, or after `cat` of a file without a final line feed.
+  In `trust_roots` that drops a root. The text is normalized first.
+
+## Many handshakes at once
+
+A pass served up to 64 streams, and a flight takes about 0.25 ms, so packets and timers could wait 16 ms. A pass now ends its
+streams after one flight. With `tframe sim --hosts 800 --workload incast --cold --tls`, fallbacks fell from 258 to 0, and the
+last message arrives after 0.45 s instead of 0.53 (plaintext: 0.02). The simulator's charge moved from a path's
+opening to each flight in the same change, so the gain of either alone is unknown.
+
+A process's first handshake stalled its engine for 40 ms, in which AWS-LC gathered CPU jitter for its generator. That is
+above the 15 ms at which a peer counts as distant. Loading the credentials now makes the first draw. Building with
+`AWS_LC_SYS_NO_JITTER_ENTROPY=1` would remove the cost, but a library cannot set that for its users.
+
+The flights still run on the engine that accepts them. A thread for them needs the handshake to hold a sealed hello until its
+secrets exist, and was not built. On a rig whose 799 peers share one thread, 9 to 83 sessions still start in fallback, almost all
+without a failed verification. The probable cause is that this thread's flights lengthen the kernel's round trip beyond 15 ms, which
+reads as a distant proxy.
 
 ## Limits
 

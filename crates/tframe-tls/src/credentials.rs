@@ -103,6 +103,9 @@ impl Credentials {
             (sources.private_key).build_error(format!("it is not the key of {certificate}"))
         })?;
         let key = Arc::new(SingleCertAndKey::from(key));
+        // A process's first draw gathers entropy for about 40 ms, which must not stall an engine. A
+        // failure shows again in each handshake.
+        _ = provider.secure_random.fill(&mut [0]);
 
         let mut client = ClientConfig::builder_with_details(provider.clone(), clock.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])

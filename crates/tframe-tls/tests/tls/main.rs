@@ -3,4 +3,5 @@
 mod credentials;
 mod exchange;
 mod policy;
+mod reload;
 mod support;

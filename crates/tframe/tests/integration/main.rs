@@ -14,3 +14,4 @@ mod rpc;
 mod shutdown;
 mod supersession;
 mod support;
+mod tls;
