@@ -11,6 +11,7 @@
 use std::fs::File;
 use std::io;
 use std::marker::PhantomData;
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -301,8 +302,22 @@ impl Watcher {
     /// Returns whether a published entry has not been released. It is a hint, and orders no memory.
     #[inline(always)]
     pub fn has_entries(&self) -> bool {
+        !self.load_positions().is_empty()
+    }
+
+    /// Starts to load the first unreleased entries into the calling core's cache.
+    #[inline(always)]
+    pub fn prefetch_entries(&self) {
+        let Range { mut start, end } = self.load_positions();
+        let end = end.min(start.saturating_add(PREFETCH_BYTES));
+        start -= start % CACHE_LINE_BYTES as u64;
+        self.0.prefetch_lines(&mut start, end, sys::prefetch_line);
+    }
+
+    #[inline(always)]
+    fn load_positions(&self) -> Range<u64> {
         let load_word = |offset| self.0.get_word(offset).load(Ordering::Relaxed);
-        load_word(WRITE_POSITION_OFFSET) != load_word(READ_POSITION_OFFSET)
+        load_word(READ_POSITION_OFFSET)..load_word(WRITE_POSITION_OFFSET)
     }
 }
 

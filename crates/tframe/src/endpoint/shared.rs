@@ -187,6 +187,7 @@ impl Shared {
             .filter_map(|channel| channel.list_shards().get(shard_index))
             .filter(|shard| shard.has_completions())
             .collect();
+        (ready_shards.iter()).for_each(|shard| shard.prefetch_completions());
         (ready_shards.iter()).for_each(|shard| shard.try_read_completions(usize::MAX));
         !ready_shards.is_empty()
     }

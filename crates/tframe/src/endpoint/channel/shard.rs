@@ -268,6 +268,13 @@ impl Channel {
         (self.shard_role.as_ref()).is_some_and(|role| role.completions.has_entries())
     }
 
+    #[inline(always)]
+    pub(in crate::endpoint) fn prefetch_completions(&self) {
+        if let Some(role) = &self.shard_role {
+            role.completions.prefetch_entries();
+        }
+    }
+
     /// Publishes the commands and removes the messages, unless another thread has the lock.
     #[cold]
     pub(in crate::endpoint) fn try_take_messages(&self) -> Option<Vec<Received>> {
