@@ -1,6 +1,7 @@
 //! Handshakes, names and redials between several engines, in virtual time.
 
 mod background_dials;
+mod dead_callers;
 mod drains;
 mod handshakes;
 mod names;
