@@ -205,7 +205,7 @@ const ALTERATIONS: &[(&str, Alteration)] = &[
         subject.delay_outcome(99 * SECOND);
     }),
     ("unsafe_repetition", |subject| subject.add_replica_call(2, Outcome::Replied)),
-    ("replica_tried_twice", |subject| subject.add_replica_call(2, Outcome::Replied)),
+    ("replica_tried_too_often", |subject| subject.add_replica_call(2, Outcome::Replied)),
     ("wrong_outcome_of_attempts", |subject| subject.add_replica_call(1, Outcome::Refused(Reason::Unreachable))),
     ("available_replica_not_tried", |subject| subject.add_replica_call(0, Outcome::Refused(Reason::Unreachable))),
     ("fallback_without_block", |subject| subject.add_peer_change(PeerChange::Fallback)),

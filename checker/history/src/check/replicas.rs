@@ -41,11 +41,18 @@ fn check_call(
         };
     let get_replica = |attempt: &Message| (attempt.send.value.host, attempt.send.value.suffix);
     for (index, attempt) in attempts.iter().enumerate() {
+        // A replica gets a second attempt only after its first has failed, and never a third.
+        let repetitions = attempts[..index]
+            .iter()
+            .filter(|each| get_replica(each) == get_replica(attempt));
+        let has_failed = |each: &&Message| {
+            each.get_reason().is_some() && history.get_end_ns(each) <= attempt.send.time_ns
+        };
+        rules.forbid(
+            "replica_tried_too_often",
+            repetitions.clone().count() > 1 || !repetitions.clone().all(has_failed),
+        );
         for earlier in &attempts[..index] {
-            rules.forbid(
-                "replica_tried_twice",
-                get_replica(earlier) == get_replica(attempt),
-            );
             let was_undelivered = earlier.get_delivery() == Some(Delivery::No)
                 && history.get_end_ns(earlier) <= attempt.send.time_ns;
             rules.forbid("unsafe_repetition", !is_idempotent && !was_undelivered);
