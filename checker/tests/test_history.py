@@ -129,6 +129,7 @@ def run_scenario(lab: Lab, scenario: Scenario) -> tuple[Fleet, dict[str, Any]]:
 def test_history_keeps_every_promise(lab: Lab, name: str) -> None:
     fleet, summary = run_scenario(lab, SCENARIOS[name])
     assert summary["superseded"] > 0 or "fencing" not in name
+    assert fleet.sum_counters().get("shard_openings") or not SCENARIOS[name].alternates_threads
     for path in fleet.directory.glob("*.history"):
         path.unlink()
     if summary["violations"]:

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from tframe_checker.daemon import Daemon
 from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
@@ -190,3 +192,28 @@ def test_embedded_endpoint_frames_after_setuid(lab: Lab) -> None:
     client = cluster.start_process("client", network.hosts[0], config=config, wrapper=wrapper)
     require_framing(lab, [client], by_address(server), 3)
     cluster.check_promises()
+
+
+@pytest.mark.full
+@expect_failure("pause-in-handshake-causes-fallback", is_race=True)
+def test_long_pause_during_a_redial_causes_no_fallback(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    pair = lab.start_pair(network)
+    lab.connect_pair(pair)
+    cluster.run_for(1)
+    pair.server.stop()
+    network.set_rules("block", f"{FRAMED} reject with tcp reset")
+    cluster.send(pair.client, pair.to_server, 100, 30_000)
+
+    def has_unread_offer() -> bool:
+        sockets = pair.server.host.namespace.run_command("ss --no-header --tcp --numeric state established")
+        return any(int(line.split()[0]) > 100 for line in sockets.splitlines())
+
+    cluster.wait_until(has_unread_offer, 5, "offer of the redial")
+    pair.client.stop()
+    network.clear_rules("block")
+    pair.server.resume()
+    # The server abandons the handshake after 5 s.
+    cluster.run_for(6)
+    pair.client.resume()
+    require_no_fallback(lab)

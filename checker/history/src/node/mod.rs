@@ -143,7 +143,9 @@ fn start_observer(
     thread::spawn(move || {
         loop {
             let status = get_status();
-            let counters = BTreeMap::from(COUNTERS.map(|name| (name, status.sum_counter(name))));
+            let mut counters =
+                BTreeMap::from(COUNTERS.map(|name| (name, status.sum_counter(name))));
+            counters.insert("shard_openings", status.shard_openings);
             std::fs::write(&path, serde_json::json!(counters).to_string())
                 .expect("the directory is writable");
             thread::sleep(Duration::from_millis(500));
