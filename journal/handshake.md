@@ -53,6 +53,16 @@ that are congested enough to [keep probes from collapsing the link](bugs/slow-li
 After the changes for leaving a failed path, 25 ms gave 0 to 0.75, and the share of refusals was 0.80 to 0.81 at 35 ms and 0.84 to 0.85 at 50, against a bound of 0.82.
 A flow whose hello had met a pause then stalled too late (`--traffic nat-client`, seed 174), so an initiator also limits its estimate to four times the duration of its `connect`.
 
+That limit was too low for a busy responder, whose flows then probed early and were replaced. `tframe scenario hashing --case symmetric-key` starts 1,000 peers of one server at 2 million calls/s (simulated, seed 1):
+
+| Variant | Short p99, ms | Fallbacks | Replaced flows |
+| --- | --- | --- | --- |
+| The old handshake | 16 | 0 | 0 |
+| Four times `connect` | 263 | 82 | 758 |
+| The same, and no message before the verification | 33 | 18 | 24 |
+| The limit is at least 25 ms | 87 | 0 | 0 |
+| **At least 10 ms** | 4.7 (5.1 and 4.2 with two more seeds) | 0 | 0 |
+
 The simulator's kernel reports no round trip for a new connection, unlike Linux. With a
 sample from the SYN, all 18 seeds had a goodput of 0. That was not traced, and the old handshake was not run with it.
 
