@@ -7,6 +7,7 @@ use crate::authentication::AuthenticationError;
 use crate::connection::failure::DialFailure;
 use crate::connection::protection::{Protection, UNAUTHENTICATED};
 use crate::connection::takeover::Positions;
+use crate::path::PathLoss;
 use crate::timeouts::{HANDSHAKE_TIMEOUT_NS, OFFER_PING_DELAY_NS};
 use crate::wire::VERSION;
 use crate::wire::frame::Frame;
@@ -180,6 +181,10 @@ impl Handshake {
             protection.check_hello(&mut hello)?;
         }
         if self.path.is_initiator() {
+            // This process has paused, and the responder has given up. A flow would seem to be blocked.
+            if now >= self.hello_sent_at + HANDSHAKE_TIMEOUT_NS {
+                return Err(PathLoss::ResetByPeer.into());
+            }
             self.measure_rtt(now);
             let verification = Verification::new(now, now.saturating_sub(self.hello_sent_at));
             (self.state, self.verification) = (State::AwaitingFlow, Some(verification.into()));

@@ -378,6 +378,12 @@ fn a_delayed_handshake_does_not_lengthen_the_timeouts_of_its_stream() {
 }
 
 #[test]
+fn a_hello_that_has_outlasted_the_responders_timeout_starts_no_flow() {
+    let result = Pair::new().sides[0].handle_hello(HANDSHAKE_TIMEOUT_NS, create_hello(1));
+    assert_eq!(result.err(), Some(PathLoss::ResetByPeer.into()));
+}
+
+#[test]
 fn a_split_record_ends_the_verification_early() {
     let mut pair = Pair::new();
     let result = pair.run(|_, packet| {
