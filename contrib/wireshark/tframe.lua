@@ -57,6 +57,7 @@ local frame_layouts = {
     },
     [129] = { "ResolvedRange", "body_length", "number", "count" },
     [130] = { "DialBack", "body_length", "step" },
+    [132] = { "LossyPath", "data" },
 }
 local extension_layout = { "Extension", "data" }
 

@@ -92,6 +92,8 @@ define_counters! {
     flow_pings_sent,
     /// Those stalled flows that were reset within milliseconds, because their peer answered such pings.
     flows_replaced,
+    /// Attempts to move a flow to another port, because its network path kept losing packets.
+    flow_moves_started,
     /// Idle paths closed for the flow budget, or because a firewall's table seems full.
     paths_evicted,
     /// Further subflows opened to a peer, for more cores or to pass a firewall's queue.

@@ -8,24 +8,25 @@
 //! same session. `journal/leaving-a-failed-path.md` has the alternatives.
 
 use super::failure::DialFailure;
+use super::rate_limit::RateLimit;
 use crate::Nanos;
 use crate::path::PathLoss;
 use crate::timeouts::{
     MAX_FLOW_PING_INTERVAL_NS, MIN_FLOW_PING_INTERVAL_NS, MIN_REPLACEMENT_AGE_NS,
-    REPLACEMENT_INTERVAL_NS, RESPONDER_REPATH_DELAY_NS, STALL_NS,
+    PROMPT_FLOW_PING_NS, REPLACEMENT_INTERVAL_NS, RESPONDER_REPATH_DELAY_NS, STALL_NS,
 };
 use crate::wire::frame::Rejection;
 
 /// The pings of one check use this many ports. If one of four ECMP paths is dead in both directions,
 /// all of them fail for one flow in 700.
 const PING_PORT_COUNT: u8 = 8;
-/// The peer may be preempted between its first answer and the flow's acknowledgment, but has sent
-/// that before its second answer.
-const REQUIRED_ANSWER_COUNT: u8 = 2;
+/// Two prompt answers are needed. The peer may be preempted between its first answer and the flow's
+/// acknowledgment, but has sent that before its second answer.
+const REQUIRED_SCORE: u8 = 2 * PROMPT_ANSWER_SCORE;
+/// A late answer counts 1. It suggests a full queue, which drops the flow's probes by chance.
+const PROMPT_ANSWER_SCORE: u8 = 3;
 /// A NAT or a load balancer may give a dial another path or backend than the ping from its port had.
 const MAX_DIAL_COUNT: u8 = 8;
-/// A subflow replaces this many flows at once, and then one per `REPLACEMENT_INTERVAL_NS`.
-const MAX_REPLACEMENT_BURST: u64 = 3;
 
 /// What a check needs to know about the subflow's flow.
 #[derive(Clone, Copy)]
@@ -35,6 +36,7 @@ pub struct FlowHealth {
     pub is_initiator: bool,
     /// The time after which an answer is late.
     pub rtt_bound_ns: Nanos,
+    pub min_rtt_ns: Nanos,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +66,9 @@ struct Check {
     /// Whether the last ping from `port_index` has had no answer from the peer.
     is_port_unanswered: bool,
     ping_count: u8,
-    answer_count: u8,
+    answer_score: u8,
+    /// When the last answer that counted arrived, and the flow was probed.
+    answered_at: Nanos,
     failed_dial_count: u8,
 }
 
@@ -75,8 +79,7 @@ pub struct Repath {
     /// A flow that goes silent before this time is left to its stall timeout. A middlebox may be blocking
     /// each flow after its handshake, which only that timeout turns into a fallback.
     trusted_at: Nanos,
-    /// Each replacement moves this by `REPLACEMENT_INTERVAL_NS`, from the present at the earliest.
-    schedule_end: Nanos,
+    limit: RateLimit<3, REPLACEMENT_INTERVAL_NS>,
 }
 
 impl Default for Repath {
@@ -85,7 +88,7 @@ impl Default for Repath {
             deadline: Nanos::MAX,
             check: Check::default(),
             trusted_at: 0,
-            schedule_end: 0,
+            limit: RateLimit::default(),
         }
     }
 }
@@ -107,7 +110,7 @@ impl Repath {
 
     /// Returns whether the check has sent no ping yet.
     pub fn is_starting(&self) -> bool {
-        self.check.ping_count == 0 && self.check.answer_count == 0
+        self.check.ping_count == 0 && self.check.answer_score == 0
     }
 
     pub fn end_check(&mut self) {
@@ -118,16 +121,12 @@ impl Repath {
         (self.deadline, self.check.state) = (Nanos::MAX, State::Abandoned);
     }
 
-    fn may_replace(&self, now: Nanos) -> bool {
-        self.schedule_end <= now + (MAX_REPLACEMENT_BURST - 1) * REPLACEMENT_INTERVAL_NS
-    }
-
     /// Runs at each timer of the subflow. A step must be followed by `record_ping`, `postpone_ping`,
     /// `begin_dials` or `abandon_check`.
     pub fn poll_step(&mut self, now: Nanos, flow: FlowHealth) -> Option<RepathStep> {
         match self.check.state {
             _ if !flow.is_unanswered => self.end_check(),
-            State::Healthy if now < self.trusted_at || !self.may_replace(now) => {
+            State::Healthy if now < self.trusted_at || !self.limit.has_room(now) => {
                 self.abandon_check()
             }
             State::Healthy => {
@@ -148,8 +147,8 @@ impl Repath {
         if std::mem::take(&mut check.is_port_unanswered) {
             check.port_index = (check.port_index + 1) % PING_PORT_COUNT;
         }
-        Some(match check.answer_count {
-            REQUIRED_ANSWER_COUNT.. => RepathStep::Replace,
+        Some(match check.answer_score {
+            REQUIRED_SCORE.. => RepathStep::Replace,
             _ => RepathStep::Ping(check.port_index),
         })
     }
@@ -170,12 +169,18 @@ impl Repath {
         self.deadline = now + random.u64(delay_ns / 2..=delay_ns);
     }
 
-    /// Handles the answer of the peer's session to a ping from `port_index`. Returns whether the flow
+    /// Handles the answer of the peer's session to the ping that left `port_index` at `sent_at`.
+    /// Returns whether the flow
     /// must send a probe, whose acknowledgment would end the check.
-    pub fn handle_answer(&mut self, now: Nanos, port_index: u8, flow: FlowHealth) -> bool {
+    pub fn handle_answer(
+        &mut self,
+        now: Nanos,
+        (port_index, sent_at): (u8, Nanos),
+        flow: FlowHealth,
+    ) -> bool {
         let check = &mut self.check;
         // The answers to several pings may have left in one pass of the peer, and then count once.
-        if check.state != State::Checking || !flow.is_unanswered || !check.is_port_unanswered {
+        if check.state != State::Checking || !flow.is_unanswered || sent_at <= check.answered_at {
             return false;
         }
         if !flow.is_initiator {
@@ -183,11 +188,10 @@ impl Repath {
             self.abandon_check();
             return false;
         }
-        if check.answer_count > 0 && port_index != check.port_index {
-            return false;
-        }
         (check.port_index, check.is_port_unanswered) = (port_index, false);
-        (check.answer_count, check.ping_count) = (check.answer_count + 1, 0);
+        let is_prompt = now <= sent_at + PROMPT_FLOW_PING_NS + 2 * flow.min_rtt_ns;
+        check.answer_score += if is_prompt { PROMPT_ANSWER_SCORE } else { 1 };
+        (check.answered_at, check.ping_count) = (now, 0);
         self.deadline = now + MIN_FLOW_PING_INTERVAL_NS + flow.rtt_bound_ns;
         true
     }
@@ -196,7 +200,7 @@ impl Repath {
     pub fn begin_dials(&mut self, now: Nanos) {
         (self.deadline, self.check.state) = (Nanos::MAX, State::Dialing);
         self.trusted_at = now + MIN_REPLACEMENT_AGE_NS;
-        self.schedule_end = self.schedule_end.max(now) + REPLACEMENT_INTERVAL_NS;
+        self.limit.record_event(now);
     }
 
     /// Handles a failed dial. If another port may have another result, the failure says nothing about the peer,

@@ -46,9 +46,14 @@ impl Engine {
             Target::Peer(peer) => registry.list_peer_subflows(peer),
             Target::Subflow(id) => vec![id],
         });
-        if self.group.get_engine_count() > 1 || !self.control.reroutes.sends.is_empty() {
+        let has_other_engines = self.group.get_engine_count() > 1;
+        // A single engine lists no open sends, so pruning would forget all its cancellations.
+        if has_other_engines {
+            self.cancellations.make_room(budget);
+        }
+        if has_other_engines || !self.control.reroutes.sends.is_empty() {
             for target in (subflows.iter().copied().map(Target::Subflow)).chain([target]) {
-                self.cancellations.insert(target, cancellation, budget);
+                self.cancellations.insert(target, cancellation);
             }
             // A posted send must be in its engine's queue before a subflow that this cancellation has
             // already passed can move there.

@@ -17,11 +17,14 @@ pub struct OpenCancellations {
 }
 
 impl OpenCancellations {
-    pub fn insert(&mut self, target: Target, cancellation: Cancellation, budget: &SendBudget) {
-        // Pruning reads every open send, so it must be that much rarer than an insertion.
+    /// Precedes an insertion. Pruning reads every open send, so it must be that much rarer.
+    pub fn make_room(&mut self, budget: &SendBudget) {
         if self.entries.len() >= 2 * self.pruned_length + budget.get_list_capacity() / 4 {
             self.prune_entries(budget);
         }
+    }
+
+    pub fn insert(&mut self, target: Target, cancellation: Cancellation) {
         self.entries
             .insert((cancellation.tag, target), cancellation);
     }

@@ -62,7 +62,15 @@ impl CatchUp {
         Some(time) <= self.started_at
     }
 
-    pub fn add_message(&mut self, submission: &Submission, length: usize) {
+    /// Adds a message that reaches the session after the outage's end.
+    pub fn add_late_message(&mut self, now: Nanos, submission: &Submission, length: usize) {
+        self.add_message(submission, length);
+        if self.records.is_empty() {
+            self.next_at = self.next_at.max(now);
+        }
+    }
+
+    fn add_message(&mut self, submission: &Submission, length: usize) {
         let accepted_at = submission.accepted_at;
         self.total_bytes += length;
         self.first_accepted_at = self.first_accepted_at.min(accepted_at);

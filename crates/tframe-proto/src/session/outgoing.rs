@@ -49,6 +49,8 @@ pub struct Submission {
     pub is_refusable: bool,
     /// See `Engine::await_reply`.
     pub is_awaited: bool,
+    /// Whether the message has waited in another subflow, which had no path.
+    pub is_rerouted: bool,
 }
 
 impl Submission {

@@ -92,6 +92,7 @@ mod tests {
             is_continuation: false,
             accepted_at: 0,
             is_awaited: false,
+            is_rerouted: false,
             deadline: 1_000_000,
             call_deadline_us: 0,
             is_fail_fast: false,

@@ -732,3 +732,26 @@ fn mss_is_limited_only_after_a_replacement_stream_has_stalled_at_once() {
         assert_eq!(has_limit, is_limit_expected, "index = {index}");
     }
 }
+
+#[test]
+fn flows_that_are_replaced_within_milliseconds_show_a_block_only_at_the_third() {
+    let (mut fixture, mut fallbacks) = (Fixture::new(), Vec::new());
+    for index in 0..3 {
+        let path = PathSummary {
+            received_at: fixture.now + 2 * SECOND,
+            has_restarted_transfers: index > 0,
+            delivered_bytes: 1_000_000,
+            ..fixture.open_path(PathKind::Framed, true)
+        };
+        fixture.now = path.received_at + 5 * MILLISECOND;
+        fixture.dialer.repath.begin_dials(fixture.now);
+        (fixture.dialer).handle_path_lost(
+            fixture.now,
+            path,
+            PathLoss::Stalled,
+            &mut fixture.random,
+        );
+        fallbacks.push(fixture.plan_dial().segment_limit.is_none());
+    }
+    assert_eq!(fallbacks, [false, false, true]);
+}

@@ -24,6 +24,7 @@ fn get_flow_health(subflow: &Subflow) -> Option<FlowHealth> {
         is_unanswered: flow.is_unanswered(),
         is_initiator: path.is_initiator(),
         rtt_bound_ns: flow.get_rtt().get_upper_bound(),
+        min_rtt_ns: flow.get_rtt().get_minimum(),
     })
 }
 
@@ -46,11 +47,18 @@ impl Engine {
     /// Runs at each timer of a subflow.
     #[inline]
     pub(in crate::engine) fn handle_repath_timer(&mut self, now: Nanos, id: SubflowId) {
-        if let Some(subflow) = self.data.subflows.find(id)
-            && let Some(health) = get_flow_health(subflow)
+        let Some(subflow) = self.data.subflows.find(id) else {
+            return;
+        };
+        let flow = subflow.session.get_path().and_then(Path::get_flow);
+        let has_losses = flow.is_some_and(|flow| flow.get_random_losses().0 > 0);
+        if let Some(health) = get_flow_health(subflow)
             && (health.is_unanswered || !subflow.dialer.repath.is_healthy())
         {
             self.advance_repath(now, id, health);
+        }
+        if has_losses {
+            self.monitor_losses(now, id);
         }
     }
 
@@ -103,7 +111,7 @@ impl Engine {
     }
 
     /// See `Session::begin_outage`.
-    pub(super) fn begin_outage(&mut self, id: SubflowId) {
+    pub(in crate::engine) fn begin_outage(&mut self, id: SubflowId) {
         let path_count = self.group.lock_directory().path_count.max(1);
         if let Some(subflow) = self.data.subflows.find(id) {
             (subflow.session)
@@ -198,7 +206,7 @@ impl Engine {
             (self.control).reset_syn(&self.config, ping.key, sequence);
             FlowPingEvent::Accepted
         } else if token.is_some_and(|token| token.is_proven_by(segment)) {
-            FlowPingEvent::Answered(ping.port_index)
+            FlowPingEvent::Answered((ping.port_index, ping.expires_at - FLOW_PING_LIFETIME_NS))
         } else {
             return true;
         };
@@ -245,7 +253,13 @@ impl Engine {
     ) -> Option<()> {
         let subflow = self.data.subflows.activate(id)?;
         let health = get_flow_health(subflow);
+        // The flow's packets may be waiting for the link or the device, which pings and their answers pass.
+        let has_output_backlog = self.bulk.scheduler.short_resume_at > 0;
         match event {
+            FlowPingEvent::Received { key, sequence, .. } if has_output_backlog => {
+                self.answer_syn(key, sequence, Options::new())
+            }
+            FlowPingEvent::Answered(_) if has_output_backlog => {}
             FlowPingEvent::Received {
                 key,
                 sequence,
@@ -258,8 +272,8 @@ impl Engine {
                 let token = ClaimToken::new_flow_ping(token_id);
                 self.answer_syn(key, sequence, token.encode_answer());
             }
-            FlowPingEvent::Answered(port_index) => {
-                if (subflow.dialer.repath).handle_answer(now, port_index, health?) {
+            FlowPingEvent::Answered(ping) => {
+                if (subflow.dialer.repath).handle_answer(now, ping, health?) {
                     subflow.session.probe_flow(now);
                 }
             }

@@ -8,7 +8,7 @@ use crate::engine::group::Target;
 use crate::session::Submission;
 use crate::{MICROSECOND, Nanos};
 
-const BATCH_INTERVAL_NS: Nanos = 10 * MICROSECOND;
+const BATCH_INTERVAL_NS: Nanos = 20 * MICROSECOND;
 
 /// Like the sends in a hand-off queue, these meet their cancellations on arrival.
 #[derive(Default)]

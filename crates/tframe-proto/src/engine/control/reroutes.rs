@@ -3,15 +3,15 @@
 
 use bytes::Bytes;
 
-use crate::Nanos;
 use crate::engine::Engine;
 use crate::engine::group::Target;
 use crate::session::Submission;
+use crate::{MICROSECOND, MILLISECOND, Nanos};
 
 /// This many messages are rerouted at once.
 const FIRST_BATCH_LENGTH: usize = 64;
-/// The rest take this long each, which is about a fifth of a core.
-const NS_PER_MESSAGE: Nanos = 1250;
+/// The rest take this long each. That is a few percent of a core, and faster than their pacing lets them leave.
+const NS_PER_MESSAGE: Nanos = 4 * MICROSECOND;
 
 impl Engine {
     pub(super) fn reroute_submissions(
@@ -20,16 +20,21 @@ impl Engine {
         target: Target,
         messages: Vec<(Submission, Bytes)>,
     ) {
-        let mut messages = messages.into_iter();
-        let count = self.limit_reroutes(FIRST_BATCH_LENGTH);
-        for (submission, data) in messages.by_ref().take(count) {
-            self.reroute_submission(now, target, submission, data);
+        if self.control.reroutes.sends.is_empty() {
+            self.control.reroutes.served_at = now;
         }
-        let queue = &mut self.control.reroutes;
-        if queue.sends.is_empty() {
-            queue.served_at = now;
+        let first_batch_length = self.limit_reroutes(FIRST_BATCH_LENGTH);
+        for (index, (mut submission, data)) in messages.into_iter().enumerate() {
+            submission.is_rerouted = true;
+            let queue = &mut self.control.reroutes.sends;
+            // The queue has no timeouts, so a message enters it only with time to spare.
+            let wait_ns = (queue.len() as u64 + 1) * NS_PER_MESSAGE;
+            if index < first_batch_length || submission.deadline < now + 2 * wait_ns + MILLISECOND {
+                self.reroute_submission(now, target, submission, data);
+            } else {
+                queue.push_back((target, submission, data));
+            }
         }
-        (queue.sends).extend(messages.map(|(submission, data)| (target, submission, data)));
     }
 
     /// A drain sees only the sends in subflows, so it lifts the limit.

@@ -685,6 +685,11 @@ impl Engine {
                 self.handle_dial_back(now, id, frame);
                 return Ok(());
             }
+            Some(Frame::LossyPath) => {
+                let id = subflow.id;
+                self.move_lossy_flow(now, id);
+                return Ok(());
+            }
             Some(Frame::Goodbye) => return Err(PathLoss::Goodbye),
             Some(Frame::Reject(rejection)) => return Err(PathLoss::Rejected(rejection)),
             _ => {

@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 
-use crate::connection::{FlowPingTable, OfferTable, PingTable, PortMarkTable, Registry};
+use crate::connection::{FlowPingTable, OfferTable, PingTable, PortMarkTable, RateLimit, Registry};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
-use crate::timeouts::{RATIONED_PROBE_GAP_NS, RATIONED_PROBE_TIMEOUT_NS};
+use crate::timeouts::{MOVE_INTERVAL_NS, RATIONED_PROBE_GAP_NS, RATIONED_PROBE_TIMEOUT_NS};
 use crate::{Config, Nanos, StreamId};
 
 /// With this many sessions in fallback, probes are rationed to spare the firewall's table.
@@ -26,6 +26,8 @@ pub struct Directory {
     pub evicting_until: Nanos,
     pub port_marks: PortMarkTable,
     pub pings: PingTable,
+    /// Each lossy flow that is left keeps its firewall entry for a while. With 800 hosts, this burst fits the table.
+    pub move_limit: RateLimit<16, MOVE_INTERVAL_NS>,
     pub flow_pings: FlowPingTable,
     /// By engine, the incarnations that its drain waits for.
     pub draining_peers: FxHashMap<usize, Vec<u64>>,
@@ -47,6 +49,7 @@ impl Directory {
             evicting_until: 0,
             port_marks: PortMarkTable::default(),
             pings: PingTable::default(),
+            move_limit: RateLimit::default(),
             flow_pings: FlowPingTable::default(),
             draining_peers: FxHashMap::default(),
             last_stream: 0,

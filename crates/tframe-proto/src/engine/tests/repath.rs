@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::{Packets, Pair, create_payload, get_address};
+use crate::path::{PacketWriter, WriterSettings};
 use crate::wire::packet::{RST, SYN, Segment};
-use crate::{MICROSECOND, MILLISECOND, Nanos, SendOptions};
+use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND, SendOptions};
 
 const RECOVERY_NS: Nanos = 25 * MILLISECOND;
 
@@ -42,6 +43,19 @@ fn drop_flow(port: u16) -> impl FnMut(Vec<u8>) -> Vec<Vec<u8>> {
         let is_flow = get_dial_port(&packet) == port;
         has_ended |= is_flow && Segment::parse(&packet, true).unwrap().has_flag(RST);
         Vec::from_iter((has_ended || !is_flow).then_some(packet))
+    }
+}
+
+/// Runs in the smallest steps until `is_done` holds, which must be within a second.
+fn run_until(
+    pair: &mut Pair,
+    mut forward: impl FnMut(Vec<u8>) -> Vec<Vec<u8>>,
+    is_done: impl Fn(&Pair) -> bool,
+) {
+    let deadline = pair.now + SECOND;
+    while !is_done(pair) {
+        assert!(pair.now < deadline, "the condition does not hold after 1 s");
+        pair.run_with(5 * MICROSECOND, &mut forward);
     }
 }
 
@@ -113,7 +127,7 @@ fn flow_of_a_paused_peer_stays_and_each_ping_gets_one_answer() {
         pair.engines[1].handle_packet(pair.now, packet, true);
     }
     let mut answer_count = 0;
-    pair.run_with(crate::SECOND, |packet| {
+    pair.run_with(SECOND, |packet| {
         answer_count += usize::from(Segment::parse(&packet, true).unwrap().has_flag(RST));
         vec![packet]
     });
@@ -130,6 +144,36 @@ fn peer_with_an_input_backlog_answers_no_ping() {
     pair.run_with(100 * MILLISECOND, drop_flow(port));
     let counters = pair.engines[0].get_counters();
     assert!(counters.flow_pings_sent > 0);
+    assert_eq!(counters.flows_replaced, 0);
+}
+
+#[test]
+fn flow_whose_acknowledgments_wait_for_the_device_is_not_replaced() {
+    let (mut pair, _) = connect_pair();
+    pair.send_to(1, 1, 100);
+    for _ in 0..1000 {
+        let (now, mut output) = (pair.now, Packets::default());
+        pair.is_device_full[1] = true;
+        pair.run(100 * MICROSECOND);
+        // A raw socket takes the answers to pings while the device is full.
+        let mut buffer = Vec::new();
+        let settings = WriterSettings {
+            source_ip: get_address(1).ip(),
+            short_dscp: 0,
+            mtu: 1500,
+        };
+        (pair.engines[1].control.claims).send_packets(&mut PacketWriter::new(
+            now,
+            &mut output,
+            settings,
+            &mut buffer,
+        ));
+        for packet in output.0 {
+            pair.engines[0].handle_packet(pair.now, &packet, true);
+        }
+    }
+    let counters = pair.engines[0].get_counters();
+    assert!(counters.flow_pings_sent > 2);
     assert_eq!(counters.flows_replaced, 0);
 }
 
@@ -184,6 +228,7 @@ fn new_messages_pass_the_backlog_of_an_outage_and_each_arrives_once() {
     {
         send_steadily(&mut pair, count..count + 1, |packet| vec![packet]);
         count += 1;
+        assert!(count < 4 * BACKLOG_COUNT, "no new message is confirmed");
     }
     assert!(pair.list_confirmed_tags().len() < BACKLOG_COUNT as usize / 2);
     pair.run(100 * MILLISECOND);
@@ -197,11 +242,58 @@ fn new_messages_pass_the_backlog_of_an_outage_and_each_arrives_once() {
 fn burst_before_an_outage_is_not_paced_after_it() {
     let (mut pair, port) = connect_pair();
     (0..5000).for_each(|tag| pair.send_to(1, tag, 1000));
-    let mut forward = drop_flow(port);
-    while pair.list_confirmed_tags().is_empty() {
-        pair.run_with(100 * MICROSECOND, &mut forward);
-    }
+    run_until(&mut pair, drop_flow(port), |pair| {
+        !pair.list_confirmed_tags().is_empty()
+    });
     // The pacing would take 13 ms.
     pair.run(5 * MILLISECOND);
     assert_eq!(pair.list_confirmed_tags().len(), 5000);
+}
+
+#[test]
+fn replacement_dial_that_reaches_another_endpoint_fails_and_reroutes_no_message() {
+    let (mut pair, port) = connect_pair();
+    pair.send_to(1, 1, 100);
+    run_until(&mut pair, drop_flow(port), |pair| {
+        pair.engines[0].get_counters().flows_replaced > 0
+    });
+    pair.send_to(1, 2, 100);
+    let mut other = super::create_engine(1, 3, 0);
+    std::mem::swap(&mut pair.engines[1], &mut other);
+    // The first connection and three attempts.
+    run_until(
+        &mut pair,
+        |packet| vec![packet],
+        |pair| pair.engines[0].get_counters().syns_sent == 4,
+    );
+    assert!(pair.list_payloads(1).is_empty());
+    std::mem::swap(&mut pair.engines[1], &mut other);
+    pair.run(SECOND);
+    let mut tags = pair.list_confirmed_tags();
+    tags.sort_unstable();
+    assert_eq!(tags, [1, 2]);
+    assert_eq!(pair.list_payloads(1).len(), 2);
+}
+
+#[test]
+fn cancellations_reach_the_sends_on_their_way_to_a_restarted_peer() {
+    const SEND_COUNT: u64 = 2000;
+    let (mut pair, _) = connect_pair();
+    pair.engines[1] = super::create_engine(1, 3, pair.now);
+    super::cancellation::revoke_flows(&mut pair);
+    (0..SEND_COUNT).for_each(|tag| pair.send_to(1, tag, 100));
+    run_until(
+        &mut pair,
+        |packet| vec![packet],
+        |pair| !pair.engines[0].control.reroutes.sends.is_empty(),
+    );
+    for tag in SEND_COUNT / 2..SEND_COUNT {
+        pair.engines[0].cancel(pair.now, get_address(1).into(), tag);
+    }
+    pair.engines[0].trim_buffers(pair.now);
+    pair.run(SECOND);
+    let mut tags = pair.list_confirmed_tags();
+    tags.sort_unstable();
+    assert_eq!(tags, Vec::from_iter(0..SEND_COUNT / 2));
+    assert_eq!(pair.list_payloads(1).len(), tags.len());
 }

@@ -35,6 +35,8 @@ struct Recovery {
     rack: Rack,
     repairs: RepairLog,
     loss_rate: LossRate,
+    /// The spans and bytes that were overtaken on a path without a standing queue, less the needless repairs.
+    random_losses: (u64, u64),
     /// The order of the latest retransmission that the cumulative position has passed.
     repaired_order: u64,
     /// By class, transmissions before this time cause no further reduction.

@@ -124,6 +124,12 @@ impl Sender {
         self.timer.is_unanswered
     }
 
+    /// Returns how many spans and bytes were lost although the path had no standing queue.
+    #[inline]
+    pub fn get_random_losses(&self) -> (u64, u64) {
+        (self.recovery.as_ref()).map_or((0, 0), |recovery| recovery.random_losses)
+    }
+
     /// Retransmits the first segment now, without counting a timeout.
     pub fn probe_first_segment(&mut self, now: Nanos) {
         if let Some(span) = self.get_first_span().filter(|span| !span.is_waiting()) {
@@ -169,6 +175,8 @@ impl Sender {
         match repair.cause {
             RepairCause::Overtaken => {
                 recovery.loss_rate.remove_loss(length);
+                let (count, bytes) = recovery.random_losses;
+                recovery.random_losses = (count.saturating_sub(1), bytes.saturating_sub(length));
                 recovery.rack.widen_window(
                     repair.span.class,
                     now.saturating_sub(repair.span.sent_at),
@@ -219,6 +227,10 @@ impl Sender {
                         total_bytes,
                         self.transmission_count,
                     );
+                    if !self.rtt.has_standing_queue() {
+                        recovery.random_losses.0 += 1;
+                        recovery.random_losses.1 += u64::from(span.length);
+                    }
                     // Light loss on a path without a queue is random. Sending less would not prevent it.
                     let is_congestion =
                         recovery.loss_rate.is_heavy() || self.rtt.has_standing_queue();
