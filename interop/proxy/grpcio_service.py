@@ -186,7 +186,8 @@ def check_early_ends(stub: Stub) -> None:
     assert duplex.get_final_status()[0] == grpc.StatusCode.CANCELLED
     duplex = Duplex(stub, timeout=0.001)
     duplex.requests.put(create_output_request(27182))
-    assert duplex.get_final_status()[0] == grpc.StatusCode.DEADLINE_EXCEEDED
+    code, text = duplex.get_final_status()
+    assert code == grpc.StatusCode.DEADLINE_EXCEEDED, f"{code}: {text}"
 
 
 def run_client_cases(channel: grpc.Channel) -> None:

@@ -21,6 +21,10 @@ use crate::transport::Shared;
 use crate::wire::{ChunkKind, OPEN_HEADER_BYTES, OpenKind};
 use crate::{Stream, StreamError, StreamReceiver, StreamSender};
 
+/// An endpoint fails a call as `Backpressure` if it cannot be delivered by its deadline. With less time left than
+/// this, that also happens at an idle server, and is no sign of overload.
+const MIN_OVERLOAD_TIME: Duration = Duration::from_millis(10);
+
 pub type RpcResult = Result<Response<Body>, Status>;
 
 pub struct EncodedRequest {
@@ -104,13 +108,18 @@ fn decode_response(
 
 /// The call's timeout is the RPC's deadline if it has one. Otherwise the server is unavailable.
 pub fn convert_call_error(error: StreamError, deadline: Option<Instant>) -> Status {
-    match (error, deadline) {
-        (StreamError::CallFailed(failure), Some(deadline))
-            if failure.reason == FailureReason::Timeout || Instant::now() >= deadline =>
-        {
-            create_status(Code::DeadlineExceeded, error)
-        }
-        _ => error.into(),
+    let (StreamError::CallFailed(failure), Some(deadline)) = (error, deadline) else {
+        return error.into();
+    };
+    let remaining_time = deadline - Instant::now();
+    let has_expired = match failure.reason {
+        FailureReason::Timeout => true,
+        FailureReason::Backpressure => remaining_time < MIN_OVERLOAD_TIME,
+        _ => remaining_time.is_zero(),
+    };
+    match has_expired {
+        true => create_status(Code::DeadlineExceeded, error),
+        false => error.into(),
     }
 }
 
@@ -213,5 +222,24 @@ async fn upload_request(
         _ = upload => {}
         () = discard_response => {}
         () = wait_for_deadline(deadline) => sender.abort_stream(StreamError::DeadlineExceeded),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn call_that_is_shed_just_before_its_deadline_has_exceeded_it() {
+        let error = StreamError::CallFailed(tframe::SendError::Backpressure.into());
+        for (timeout, expected_code) in [
+            (Some(Duration::from_millis(9)), Code::DeadlineExceeded),
+            (Some(Duration::from_secs(3600)), Code::ResourceExhausted),
+            (None, Code::ResourceExhausted),
+        ] {
+            let status = convert_call_error(error, timeout.map(|timeout| Instant::now() + timeout));
+            assert_eq!(status.code(), expected_code);
+            assert!(crate::is_undelivered(&status));
+        }
     }
 }
