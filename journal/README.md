@@ -7,6 +7,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 ## State and results
 
 - [What remains](remaining-work.md)
+- [Where the main job's time goes](time-breakdown.md)
 - [The full rate after stable ownership, the buffer reserve and the backlog rule](full-rate-results.md)
 - [Results of the history check](history-check-results.md)
 - [Stalls and refusals in the history check](history-check-stalls.md)

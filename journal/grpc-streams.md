@@ -97,3 +97,47 @@ remove one of the server's copies; twice HTTP/2's rate needs a cheaper device as
 
 The interoperability cases are reimplemented on tonic and on grpcio. grpc-go's own client and server would be an independent
 suite, but Debian's package leaves them out.
+
+## A second pass on speed, beside the limits
+
+Wall-clock, on two cores of a shared virtual machine, alternated, with every run listed. Two limits were measured with the same
+load generator. `no-transport` calls the generated server from the generated client in one process. *Plain* replaces gRPC with
+`Endpoint::call`; it was a temporary patch.
+
+| Load | No transport | Plain | tonic over tframe | HTTP/2 |
+|---|---|---|---|---|
+| Unary, thousand calls/s | 301, 303, both sides on one core | 968, 951, 779 | 213, 237, 202 | 49, 60 on four connections |
+| 1,000 calls/s, µs of CPU per call | 50, 72, 49 | 148, 190, 154 | 224, 209, 235 | 197, 269, 215 |
+| `DoGet`, Gb/s | 62, 63 | 14.4, 18.4, 16.2 | 12.7, 14.0, 15.0 | 11.2, 15.2, 16.8 |
+| Short p99 in µs beside one stream | | 644, 418, 357 | 1,130, 699, 675 | 1,828, 2,127, 1,723 |
+
+**Unary calls.** tonic takes 1.65 µs a side and the endpoint 1.05, so the limit is about 370,000 calls/s. The server was the
+bottleneck, with 20% in the allocator: the dispatcher spawned up to 64 tasks in a row, each with a boxed future, which
+overflows glibc's thread cache. The first pass had rejected polling a handler in the dispatcher because that serializes handlers. On a current-thread
+runtime nothing is lost, so that is now the rule there, and the path of a short response is a plain function without a future. Together with
+a smaller client future, that gave 235, 225 and 215 thousand calls/s against 189, 178 and 193; I did not separate the two. The rest of the profile is flat:
+header maps, copies of `http`'s structures, and the allocator. That is 4.1 times HTTP/2 here, but an otherwise idle 32-core machine that ran five cases at once gave 3.2, and that is the published figure. A balanced channel with idempotent RPCs made 147 and 206 thousand against 226 and 233.
+
+That work exposed a defect. tonic's unary body uses tokio's cooperative budget, so in a task that had used its budget up, a
+unary RPC looked like a stream and took one. Bodies are now read ahead without that budget.
+
+**Flight.** It reaches 0.85 of plain calls, and those are no faster than kernel TCP here, so twice HTTP/2 is out of this layer's
+reach. `sendmmsg`, which on veth includes the receiver's softirq, is 41% of the server. With plain calls both cores are only 72% busy.
+I had expected this crate's copy, its page faults or its windows to matter. None does:
+
+| Variant | `DoGet` in Gb/s, against 12.7, 14.0, 15.0 |
+|---|---|
+| Frames from a pool | 13.9, 16.1, 12.7 |
+| glibc never trims its heap | 14.7, 16.4, 14.8; HTTP/2 then has 15.0, 15.6, 15.8 |
+| A window of at least 4 MB | 13.0, 14.1, 14.1 |
+| 1 MiB in transit | 14.2, 16.9, 13.6 |
+| No yield after a frame | 11.8, 14.0, 13.6 |
+| Frames of 65 kB | 7.1, 13.2, 7.3 |
+
+**CPU at a low rate** is wake-ups and cold caches, and two thirds of it is in plain calls too. Per call, each side made 3
+`epoll_pwait`, 1.6 `epoll_wait`, 1.3 `ppoll`, 1.25 `timerfd_settime` and 1.15 `sendmmsg`. HTTP/2's server makes 2 each of `epoll_wait`, `recvfrom` and `writev`.
+
+**The proxies** add four hand-overs between processes, and each wakes a cold one. In the quietest of three rounds, direct HTTP/2 had a p50 of 245 µs. Two HAProxy 2.6
+processes in the proxies' position had 392 µs as TCP relays and 493 µs as HTTP/2 proxies, and two `tframe proxy` had 605 µs. The other rounds had 409, 542
+and 951, and 769, 713 and 1,048. So the target of 200 µs more is below what two HTTP/2 proxies cost on this machine. I did not trace the
+remaining 110 µs; the endpoint's system calls above are probably a part of it.

@@ -66,3 +66,7 @@ until a trial succeeds. Any success ends an exclusion, so a busy replica with ra
 
 **What remains.** A fail-fast attempt that has been transmitted fails as `Unknown` after an outage of about 1 s, although waiting might
 have completed it. The engine has no mode that fails only what is certainly undelivered. A set of one replica therefore does not use fail-fast.
+
+**On processes.** `benchmarks/grpc_failover.py` has the [published figures](../docs/grpc.md#figures). With all three replicas on one core of a shared
+machine, the worst RPC at 1,000 per second was 10.3, 6.7, 5.1 and 7.8 ms for a kill, a pause, a roll and a cut. At 20,000 per second the last three had 5.9, 5.2 and
+6.5 ms, and five kills had 91.6, 6.2, 6.7, 6.5 and 14.4 ms. I did not trace the first; the killed process's exit shared the other replicas' core.
