@@ -123,21 +123,27 @@ def format_figure(values: list[float]) -> str:
     return f"{median} ({low}-{high})"
 
 
+def enter_network(parser: argparse.ArgumentParser, setup_script: str) -> argparse.Namespace:
+    """Parses the options, restarts the program in private namespaces, and runs setup_script there."""
+    parser.add_argument("--program", default=REPOSITORY / "interop/target/release/tframe-interop")
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if not options.isolated:
+        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv, "--isolated"])
+    subprocess.run(["sh", "-ec", setup_script], check=True)
+    return options
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", metavar="CASE", help=f"default: {' '.join(CASES)}")
     parser.add_argument("--variants", type=lambda text: text.split(","), default=list(VARIANTS))
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--seconds", type=float, default=3)
-    parser.add_argument("--program", default=REPOSITORY / "interop/target/release/tframe-interop")
     parser.add_argument("--tframe", default=REPOSITORY / "target/release/tframe")
-    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
-    options = parser.parse_args()
+    options = enter_network(parser, SETUP_SCRIPT)
     if unknown_cases := set(options.cases) - set(CASES):
         parser.error(f"unknown cases: {sorted(unknown_cases)}")
-    if not options.isolated:
-        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv, "--isolated"])
-    subprocess.run(["sh", "-ec", SETUP_SCRIPT], check=True)
     for name in options.cases or CASES:
         case = CASES[name]
         if case.is_link_limited:

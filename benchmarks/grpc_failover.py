@@ -9,11 +9,10 @@ import json
 import os
 import signal
 import subprocess
-import sys
 import time
 from contextlib import ExitStack
 
-from grpc_comparison import REPOSITORY, read_line, start_process
+from grpc_comparison import enter_network, read_line, start_process
 
 FAULTS = ("none", "kill", "pause", "roll", "cut-off")
 FAULT_SECONDS = 2
@@ -73,14 +72,9 @@ def main() -> None:
     parser.add_argument("--faults", type=lambda text: text.split(","), default=FAULTS)
     parser.add_argument("--rate", type=int, default=1000, help="RPCs per second")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--program", default=REPOSITORY / "interop/target/release/tframe-interop")
-    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
-    options = parser.parse_args()
+    options = enter_network(parser, SETUP_SCRIPT)
     if unknown_faults := set(options.faults) - set(FAULTS):
         parser.error(f"unknown faults: {sorted(unknown_faults)}")
-    if not options.isolated:
-        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv, "--isolated"])
-    subprocess.run(["sh", "-ec", SETUP_SCRIPT], check=True)
     for fault in options.faults:
         results = (measure_run(fault, options) for _ in range(options.repeats))
         print(f"{fault:8}", "; ".join(results), flush=True)
