@@ -49,7 +49,7 @@ After a partition it took 1.42 and 2.12 s, with 243 and 77 of 28,800 messages on
 ## The cost of a handshake
 
 A new pair with one call took 23 packets. Probes on demand, delayed kernel acknowledgments and the token in the
-credentials remove about seven, by count. Two further savings were not built:
+credentials remove about seven, by count. Two further savings were [built later](handshake.md):
 
 - The initiator speaks first. The responder's device must then keep segments until a socket yields their nonce.
 - Data follows a full-size `Bind`. The reverse segment size and proxies must then be checked on a bound path. A prototype

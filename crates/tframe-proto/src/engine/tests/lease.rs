@@ -332,3 +332,39 @@ fn rarely_polled_initiator_gets_a_long_message_on_a_slow_link() {
 fn rarely_polled_receiver_gets_a_long_fail_fast_message_on_a_slow_link() {
     check_periodic_receiver_on_slow_link(0, true);
 }
+
+/// Returns whether a message is confirmed while each packet of its sender queues for `delay_ms`.
+fn send_through_standing_queue(delay_ms: u64) -> bool {
+    let (mut pair, mut queue) = (Pair::new(), std::collections::VecDeque::new());
+    pair.send_to(1, 0, 100);
+    pair.run(SECOND);
+    pair.send_to(1, 1, 100);
+    for time_ms in 0..3000 {
+        while let Some((_, packet)) = queue.pop_front_if(|(due_ms, _)| *due_ms <= time_ms) {
+            let packet: Vec<u8> = packet;
+            pair.engines[1].handle_packet(pair.now, &packet, true);
+        }
+        // A new connection would not meet the queue.
+        pair.is_disconnected = true;
+        pair.run_with(MILLISECOND, |packet| {
+            let other_packets = super::drop_packets_of(0)(packet.clone());
+            queue.extend(
+                other_packets
+                    .is_empty()
+                    .then_some((time_ms + delay_ms, packet)),
+            );
+            other_packets
+        });
+    }
+    pair.list_confirmed_tags() == [0, 1]
+}
+
+#[test]
+#[should_panic(expected = "journal/bugs/round-trip-exceeds-lease.md")]
+fn message_is_delivered_through_a_queue_that_exceeds_the_lease() {
+    assert!(send_through_standing_queue(250));
+    assert!(
+        send_through_standing_queue(320),
+        "see journal/bugs/round-trip-exceeds-lease.md"
+    );
+}
