@@ -55,5 +55,5 @@ Two changes of the balancer were tried and not kept. Simulated, seeds 1 to 3:
 
 Raising `MAX_PRESSURE` from 0.5 to 3, before the backlog was paced, left both cases at a utilization of 0.99 or more.
 
-With the handshake of `handshake.md`, half of the cases have a p99 of 33 to 46 µs, and the others up to 0.4 s after needless fallbacks. `one-queue-steered` meets its targets in seeds 1 to 3,
-and `one-queue-forwarded` has a utilization of 0.93 to 0.96, of which 0.58 to 0.75 is work.
+With the handshake of `handshake.md`, every case but `skewed-peers` meets its targets in seeds 1 to 3. `one-queue-forwarded` then has a utilization of 0.97,
+of which 0.71 to 0.72 is work, so it would still miss its earlier limit.
