@@ -64,6 +64,8 @@ pub struct Lease {
     /// An offset that is not too low, for times that must not come early. `clock_offset_ns` starts at the
     /// lower bound of its first echo, which can be a whole round trip too low.
     upper_offset_ns: Option<i64>,
+    /// When the last echo, or the token that first gave the offset, arrived.
+    sampled_at: Nanos,
     /// The upper bound that the path's first token gives. It counts if the first echo is more delayed.
     first_upper_offset_ns: Option<i64>,
     /// The peer's clock in its last two echoes, the earlier first.
@@ -92,6 +94,7 @@ impl Lease {
             shared: self.shared.take(),
             clock_offset_ns: self.clock_offset_ns,
             upper_offset_ns: self.upper_offset_ns,
+            sampled_at: self.sampled_at,
             adds_holding_time: self.adds_holding_time,
             ..Self::default()
         };
@@ -265,8 +268,12 @@ impl Lease {
         if self.clock_offset_ns.is_some()
             || now + LEASE_NS < self.valid_until + MAX_FIRST_TOKEN_DELAY_NS
         {
+            let is_first = self.clock_offset_ns.is_none();
             self.clock_offset_ns.get_or_insert(i64::MAX);
             self.bound_offset(value, 0, now);
+            if is_first {
+                (self.upper_offset_ns, self.sampled_at) = (self.clock_offset_ns, now);
+            }
             self.update_uncertainty(now, value);
         }
         if self
@@ -292,7 +299,10 @@ impl Lease {
     /// has changed. Only an echo counts, because a token does not show that `now` was read before a pause.
     fn update_upper_offset(&mut self, now: Nanos, peer_clock_us: u64) -> bool {
         let sample_ns = now as i64 - convert_to_nanos(peer_clock_us);
-        let least_ns = self.clock_offset_ns.unwrap_or(sample_ns) + self.uncertainty_ns as i64;
+        // `uncertainty_ns` alone takes the whole delay of a path's first two echoes for drift.
+        let elapsed_ns = now.saturating_sub(std::mem::replace(&mut self.sampled_at, now));
+        let drift_ns = (self.uncertainty_ns).min(2 * (elapsed_ns / CLOCK_RATE_DIVISOR));
+        let least_ns = self.clock_offset_ns.unwrap_or(sample_ns) + drift_ns as i64;
         let offset_ns = (self.upper_offset_ns.or(self.first_upper_offset_ns))
             .unwrap_or(sample_ns)
             .max(least_ns)
