@@ -70,3 +70,20 @@ sample from the SYN, all 18 seeds had a goodput of 0. That was not traced, and t
 
 `TCP_QUICKACK` 0 before `connect` lets the offer complete the connection. It saved no packet, because the responder's kernel then acknowledged the offer
 by itself. Behind pasta, a first message took 1.22 s instead of 0.24 in three of three runs. That was reverted.
+
+## Results
+
+A capture of a new pair with one confirmed message has 12 packets, and the message is the seventh. A call adds its reply's receipt, so it has 13 by count, against a target of 12.
+Three of them are bare ACKs that could go: the connection's last, the responder's kernel's for `Bind`, and the one for the responder's full-size record.
+f4fef28 and this version each report the other's version, whichever dials (five of five pings).
+
+200 endpoints on three cores, 30 calls/s each. Wall-clock and alternated, in development builds, with a load average of 50 to 145 on 32 CPUs. The generator skips the
+calls that were due while it did not run, so the runs had different loads, and they show only that the targets are still missed:
+
+| Handshake | Calls made | Failed | Replied p99, s | Session ends in fallback |
+| --- | --- | --- | --- | --- |
+| Old | 30,585; 32,971; 26,482 | 1,016; 1,993; 2,845 | 4.8; 4.8; 5.0 | 0; 0; 0 |
+| New | 45,342; 31,225; 32,582 | 0; 939; 918 | 2.4; 4.8; 4.7 | 0; 0; 2 |
+
+The cores are saturated, at about 2 ms of CPU per pair including its calls and the router. Under that load few hellos take less than 15 ms, so most pairs probably save only one round trip.
+No system call was removed, and all of them still run on the engines. The CPU per pair and the recovery of 3,600 sessions were not measured again.
