@@ -150,7 +150,8 @@ Simulated with the costs of a processor that has AVX-512, 16 hosts with six core
 
 What stands in the way: in the quiet pair, TLS adds 325 ns to a short message and 520 ns to a segment. At the rig's 2 million
 messages and 0.8 million segments a second in each direction that is about two cores, and its eight have no such slack. The refusals at
-load 0.5 were not traced. aws-lc uses VAES only together with AVX-512, so Zen 3 runs its 128-bit code; the estimate of 0.95
+load 0.5 were not traced. These runs still had the [40 ms stall](tls-exchange.md#many-handshakes-at-once) of a first handshake, so some sessions may have started in fallback.
+aws-lc uses VAES only together with AVX-512, so Zen 3 runs its 128-bit code; the estimate of 0.95
 cores assumed the wide code. ring 0.17.14 has VAES for AVX2, and is the next thing to measure on such processors.
 
 ## Checks

@@ -71,9 +71,18 @@ above the 15 ms at which a peer counts as distant. Loading the credentials now m
 `AWS_LC_SYS_NO_JITTER_ENTROPY=1` would remove the cost, but a library cannot set that for its users.
 
 The flights still run on the engine that accepts them. A thread for them needs the handshake to hold a sealed hello until its
-secrets exist, and was not built. On a rig whose 799 peers share one thread, 9 to 83 sessions still start in fallback, almost all
-without a failed verification. The probable cause is that this thread's flights lengthen the kernel's round trip beyond 15 ms, which
-reads as a distant proxy.
+secrets exist, and was not built.
+
+Wrong guess: that 9 to 83 of the rig's 799 sessions started in fallback because their peers' flights shared one thread. After the
+early draw, three runs had none.
+
+## Checks
+
+- With `--tls`, the outside checker's fallback, middlebox, conntrack, fault, incarnation and head-of-line tests passed 147 of 150. One
+  looks for the payload in a capture. One sets the clock back an hour, before its certificate's start. One saw a second SYN under
+  CPU load, which plaintext runs of it also fail under.
+- libFuzzer ran `tls` 199,000 times and `pem` 522,000 times, without a finding.
+- Not done: a review by someone who wrote none of it; forged timestamps, pings and claim answers; forgery in the emulator.
 
 ## Limits
 
