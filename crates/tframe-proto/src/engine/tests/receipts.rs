@@ -1,8 +1,9 @@
-//! Receipts and lease frames beside a backlog of full records.
+//! When receipts and lease frames leave: beside a backlog of full records, and after a prompt reply.
 
-use super::deadlines::list_failures;
-use super::{Pair, get_address};
-use crate::{Engine, Event, Link, MILLISECOND, SECOND, SendOptions};
+use super::cancellation::start_calls;
+use super::deadlines::{create_connected_pair, list_failures};
+use super::{Pair, drop_packets_of, get_address};
+use crate::{Engine, Event, Link, MICROSECOND, MILLISECOND, SECOND, SendOptions};
 
 /// Two messages of the first length, or one of the second, leave no room for a control frame.
 const LENGTHS: [usize; 2] = [700, 1407];
@@ -87,4 +88,42 @@ fn slow_reader_does_not_count_as_the_network() {
             "{message:?}"
         );
     }
+}
+
+/// Returns a pair whose side 1 has just queued the reply to a request that it has not acknowledged.
+fn create_pair_with_prompt_reply() -> Pair {
+    let mut pair = create_connected_pair([4096; 2]);
+    pair.run(20 * MILLISECOND);
+    start_calls(&mut pair, 0..1, 10);
+    pair.run(MICROSECOND);
+    let Some(Event::Message(request)) = pair.events[1].pop() else {
+        panic!("the request has not arrived");
+    };
+    pair.engines[1]
+        .reply(pair.now, request.id, b"data".into(), SendOptions::default())
+        .unwrap();
+    pair
+}
+
+#[test]
+fn prompt_reply_causes_no_packet_for_several_milliseconds() {
+    let mut pair = create_pair_with_prompt_reply();
+    let mut packet_count = 0;
+    pair.run_with(7 * MILLISECOND, |packet| {
+        packet_count += 1;
+        vec![packet]
+    });
+    assert_eq!((pair.list_payloads(0).len(), packet_count), (1, 1));
+    pair.run(2 * MILLISECOND);
+    assert!(matches!(pair.events[1][..], [Event::Confirmed { .. }]));
+}
+
+#[test]
+fn repeated_request_causes_the_repair_of_its_lost_reply() {
+    let mut pair = create_pair_with_prompt_reply();
+    pair.run_with(MICROSECOND, drop_packets_of(1));
+    assert!(pair.list_payloads(0).is_empty());
+    // Both probe allowances are below 6 ms, and the reply's own timer would add 12.
+    pair.run(7 * MILLISECOND);
+    assert_eq!(pair.list_payloads(0), [b"data"]);
 }
