@@ -115,3 +115,33 @@ Four cores do not carry `lanmark` at 25 Gb/s: utilization was 0.48 to 0.59 in fo
 20 Gb/s and 0.73 at 17.5. At 15 Gb/s it was 0.79 to 0.80, with a p50 of 64 to 83 µs and a p99 of 287 to
 401, and one run of three refused messages. The emulator's median lateness was 2 to 10 µs. In the
 overloaded hosts, copies took 18% of the time, checksums 6%, and no other function more than 3.5%.
+
+## A second attempt
+
+The aim was 2,800 instructions per call. **It was missed:** the caller's rows below add up to about 4,300, as at f4fef28. They are from two samples,
+without the lease echoes that fell into them.
+
+| Part of a call | Instructions |
+| --- | --- |
+| DPDK's libraries, copies and comparison, XXH3, the lease's clock | 1,030 |
+| The device wrapper and the route | 430 |
+| The application | 190 |
+| Submission | 420 |
+| Transmission: the record, its span, a receipt, the deadline | 780 |
+| The receive pipeline and its prefetches | 270 |
+| Header, acknowledgment and estimators | 600 |
+| The reply's frame, its call and its receipt | 580 |
+
+Flat state and one descriptor per record were not built. The first three rows alone are 1,650, so the protocol would have to fall from 2,650 to 1,150, and no
+rule of it is above 120. On the rig a packet takes 1.4 µs to receive, which is several times its instructions: cache misses bind there. So the work went to
+[fewer packets](receipts-of-prompt-replies.md) and to [an engine that is behind](saturated-engine.md).
+
+| Change | Gain |
+| --- | --- |
+| One comparison admits a short send while the limits are far | 145 to about 40 instructions |
+| The highest run of a number set is kept apart | Checking, accepting and confirming a number take 71 instructions instead of 112, and a session is 128 bytes smaller |
+| IPv4 lookups hash the whole key | The rig's racks shared the low bits, and missed lookups took 0.8 to 3.4% of a core. A hit costs about 7 instructions more, three times a call |
+| The last packets of a batch get all prefetch stages | Not measured alone |
+| A freed record's buffer is prefetched | Not measured alone. The first write to it took 2% of a saturated core |
+
+Sampling the link's round trips would save 35. It was rejected by reading: most acknowledgments are delayed, so a sparse minimum would show a standing queue.

@@ -9,7 +9,7 @@ The [known issues](../docs/known-issues.md) list the open bugs with their tests.
 | A pair fell back at the end of an outage of 11 s, with the cause "connections from the dial ports get no answer", and then recovered | Once, in the [history check](../docs/guarantees.md#results); not traced |
 | A client's successor that binds during its daemon's drain holds that drain for 5.3 to 5.6 s | A model-run test; not traced |
 | Three checker tests [still need a core within milliseconds](bugs/intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
-| On the rig, most 10 s runs on eight cores refuse a few sends, and `rate --device dpdk` is 0.82 of f4fef28 | [The runs](full-rate-results.md); not traced |
+| On the rig, one saturated engine can collapse and keep its peers, and their sends are refused | [The cause and the attempts](saturated-engine.md#what-stands-in-the-way) |
 | When one pair starts abruptly at the capacity of two engines, sends may be refused for 200 ms | [2 of 6 runs, and none of 9 with the previous balancer](stable-ownership.md#what-is-left) |
 
 ## Speed and features
