@@ -53,6 +53,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [A reconnect every 15 ms on a lossy link](reconnect-storms.md)
 - [Keeping a flow's next hops as kernel TCP does](next-hops.md)
 - [Fallback against plain kernel TCP](fallback-speed.md)
+- [A handshake of three round trips](handshake.md)
 
 ## Congestion and loss
 
@@ -62,6 +63,9 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Refusals when a full load starts, and the controller's trade-off](start-up-backlog.md)
 - [Loss recovery](loss-recovery.md)
 - [Round trips of milliseconds](fleet-tuning.md)
+- [Paced grants, and a busy core's delay](paced-grants.md)
+- [Leaving a failed path](leaving-a-failed-path.md)
+- [Draining the backlog of an outage](draining-a-backlog.md)
 
 ## Engines
 
@@ -72,6 +76,9 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Bounding the work for long messages](bounded-long-work.md)
 - [Ownership of records, devices and queues](buffer-ownership.md)
 - [Reusing reassembly buffers](reassembly-buffers.md)
+- [Submission from any core](handoff-rings.md)
+- [An engine that is behind](saturated-engine.md)
+- [Receipts of prompt replies](receipts-of-prompt-replies.md)
 
 ## Devices
 
@@ -80,6 +87,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [The DPDK device](dpdk-device.md)
 - [The ring device](ring-device.md)
 - [The first deployment](deployment.md)
+- [Flow rules: a flow arrives at its owner](flow-rules.md)
 
 ## Library, daemon and services
 
@@ -90,6 +98,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [The daemon](daemon.md)
 - [gRPC and streams over messages](grpc-streams.md)
 - [ReplicaSet](replica-set.md)
+- [An `Endpoint` on many threads](endpoint-shards.md)
 
 ## Measuring
 
