@@ -94,6 +94,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Driving an engine: waiting, clocks and leases](library-polling.md)
 - [The hand-off between application threads and engine threads](library-hand-off.md)
 - [Running an `Endpoint`'s engine on the thread that waits](direct-endpoint.md)
+- [An `Endpoint` on many threads](endpoint-shards.md)
 - [Why a short process lives 200 ms](process-lifetime.md)
 - [The daemon](daemon.md)
 - [gRPC and streams over messages](grpc-streams.md)
