@@ -54,7 +54,7 @@ Three rounds of 2.5 s on six cores, where at least one engine is always saturate
 Further passes for 200 µs of any backlog cost `rate --device dpdk` a fifth of its rate, because a closed loop then reads all replies before it sends.
 They now run only while the open sends have grown by 64 since the backlog began, which a closed loop never does.
 
-Three alternated runs on a busy shared machine varied fourfold, so that rate was not confirmed.
+The rate is not confirmed: 15 alternated pairs on a heavily loaded machine gave 0.33 to 1.94 of f4fef28, with a median of 0.92.
 
 ## Sending long data, and the balancer
 
