@@ -39,6 +39,8 @@ It had three causes, of which pacing removed none at first. The figures are the 
 | A moved message starts the pacing by itself | No drop, but 2,179 µs for a rack of four on 16 hosts: several engines moved their messages at once, and saturated one |
 | They move at 250,000 a second, unless their timeout is near | 49 µs in that case |
 
+Restarts on 128 hosts are unmeasured: each attempt ran out of time. A pause there gave 33 µs.
+
 Two failed steps. Moving the messages through the engine's own hand-off queue looked like a busy loop, and the rate then depended on the length of a pass. And a single engine remembered no cancellation, because it had never had
 a send between subflows; the fault simulator found a cancelled call that was delivered.
 The first fix remembered them and then pruned them all, because a single engine lists no open sends. The same seed passed by chance, and failed again after a change of timing.

@@ -11,5 +11,4 @@ onto it: on 16 hosts they are 16% of the messages, while the rack's range would 
 
 The figures have a recorder of their own, because the common one is part of stored fleet records, and its twenty intervals are too coarse for a target of 25 ms.
 
-The traffic ends 100 ms after the victims can recover, so that a case on 32 hosts takes minutes. While flows [recover only after 400 ms](bugs/failed-path-is-left-late.md),
-their backlog's flood therefore comes after the measured interval, and the bystanders' figures of those cases are too good. The missed recovery fails them anyway.
+The traffic ends 100 ms after the victims can recover, so that a case on 32 hosts takes minutes. A flow that is left to its stall timeout recovers after that interval, so the bystanders' figures of such a case are too good. The missed recovery fails it anyway.

@@ -54,6 +54,11 @@ Two evenly spaced flushes during one long message now end both flows after the s
 
 On real processes behind Linux conntrack (one sender, 16 receivers, 5,500 messages a second in both directions, four shared cores), the slowest message took 26 to 33 ms in three flushes, which left 16 entries.
 With one of four ECMP paths dead it took 24 to 44 ms in 12 of 13 runs, and 124 ms in one, which is untraced. Without a fault it took 9 to 19 ms.
+On bbaa885 the same took 34 to 66 ms in five flushes and 42 to 68 ms in five black holes, so half of the runs miss the target of 50. Since then late answers count less, receipts wait 8 ms and the handshake is new. The
+machine was shared in both series, and these were not measured apart.
+
+On the rig (eight cores, 4 s, three alternated runs), utilization was 0.768, 0.802 and 0.798 before the first change, and 0.463, 0.798 and 0.800 with it. The hypervisor took 0.5% of the first run before and 2.4% of the first after, and hundreds of
+flows were replaced in the latter. Two 3 s runs of bbaa885 held, with no replacement; one attempted two moves.
 
 ## Lossy paths
 
@@ -68,5 +73,6 @@ Single milliseconds still exceed 1%, so the target of 25 ms is missed.
 ## What stands in the way
 
 - A flow needs 18 losses for a verdict, which is 180 packets at 10%. At 800 hosts the median flow sends about 700 a second, so only the heavy flows leave a lossy link within 25 ms.
+- On 128 hosts with four cores, the bystanders' p99.9 after a flush is 172 µs against 100. That is untraced. After a 50 ms outage on 16 hosts, one core saturated, and six cores cut the p99.9 from 1,139 to 56 µs.
 - A replacement takes three SYNs, and the `syn-limit` case allows two per pair in its time.
 - An outage of 50 ms refuses sends whatever follows: the busiest peer of 16 hosts fills `short_messages_per_peer` in 27 ms.
