@@ -11,7 +11,7 @@ from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
-from tframe_checker.network import PORT, Network
+from tframe_checker.network import FLOW_PING, PORT, SYN_ONLY, Network
 from tframe_checker.payload import MAX_BYTES, encode_payload
 from tframe_checker.record import CONFIRMED_FRAMED, REFUSED
 
@@ -22,7 +22,7 @@ SEGMENT_BYTES = 1448
 def create_nat_network(lab: Lab) -> Network:
     network = lab.create_network()
     network.enable_masquerading(network.hosts[0])
-    network.set_rules("syns", "tcp flags & (syn | ack) == syn counter name hits")
+    network.set_rules("syns", f"{FLOW_PING} accept", f"{SYN_ONLY} counter name hits")
     return network
 
 

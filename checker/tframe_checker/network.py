@@ -20,6 +20,9 @@ CONTAINER_ADDRESS = "172.17.0.2"
 FRAMED = "tcp flags & syn == 0 tcp window >= 0x8000"
 TAGGED = "tcp flags & syn == 0 tcp window >= 0x8400"
 SYN_ONLY = "tcp flags & (syn | ack) == syn"
+# A probe SYN whose TSval starts with the bits 01. A peer that is descheduled for milliseconds gets one, and
+# it opens no connection.
+FLOW_PING = "@th,96,16 0x8002 @th,160,16 0x080a @th,176,8 & 0xc0 == 0x40"
 SOURCE_NAT_HOOK = "postrouting priority srcnat"
 DESTINATION_NAT_HOOK = "prerouting priority dstnat"
 INVALID_PACKET_FIELDS = ("sport", "flags", "window", "sequence")
