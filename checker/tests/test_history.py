@@ -79,6 +79,14 @@ SCENARIOS = {
         daemon_hosts=(1,),
         fault_gap_s=8,
     ),
+    "lossy_paths": Scenario(
+        messages_per_second=5000,
+        network_faults=("lossy_path", "lossy_path", "lossy_path", "black_hole"),
+        process_faults=("kill", "pause", "pause", "drain"),
+        long_outage_s=6,
+        has_balancer=True,
+        fault_gap_s=10,
+    ),
     "rotations": replace(
         NO_FAULTS, rotates_credentials=True, daemon_hosts=(1,), tcp_only_host=5, forbids_fallback=False
     ),

@@ -195,7 +195,6 @@ def test_embedded_endpoint_frames_after_setuid(lab: Lab) -> None:
 
 
 @pytest.mark.full
-@expect_failure("pause-in-handshake-causes-fallback", is_race=True)
 def test_long_pause_during_a_redial_causes_no_fallback(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     pair = lab.start_pair(network)

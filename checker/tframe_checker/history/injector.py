@@ -204,6 +204,11 @@ class NetworkInjector(Injector):
         if is_block:
             self._hold_rules(*(f"{scope} {rule}" for rule in rules))
 
+    def _draw_path(self, path_count: int) -> str:
+        """Returns a match of the 4-tuples that take one of path_count equal-cost paths."""
+        fields, seed = "ip saddr . ip daddr . tcp sport . tcp dport", self.generator.randrange(1 << 32)
+        return f"jhash {fields} mod {path_count} seed {seed} == 0"
+
     def inject_partition(self) -> None:
         ports = (
             f"port{self.host}",
@@ -233,9 +238,11 @@ class NetworkInjector(Injector):
 
     def inject_black_hole(self) -> None:
         """Drops an eighth of all 4-tuples, like a failed spine link. Only its start may delay messages."""
-        fields, seed = "ip saddr . ip daddr . tcp sport . tcp dport", self.generator.randrange(1 << 32)
         with self.fleet.log_disruption(*ALL_HOSTS, is_partial=True):
-            self._impair_packets(f"jhash {fields} mod 8 seed {seed} == 0 drop", is_block=True)
+            self._impair_packets(f"{self._draw_path(8)} drop", is_block=True)
+
+    def inject_lossy_path(self) -> None:
+        self._impair_packets(f"{self._draw_path(3)} numgen random mod 100 < 15 drop")
 
     def inject_loss(self) -> None:
         self._impair_packets(f"numgen random mod 100 < {self.generator.choice([1, 5, 30])} drop")

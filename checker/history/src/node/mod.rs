@@ -24,7 +24,9 @@ use crate::record::{HOST_COUNT, Recorder, Step};
 use workload::Workload;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(25);
-const COUNTERS: [&str; 6] = [
+const COUNTERS: [&str; 8] = [
+    "flows_replaced",
+    "flow_moves_started",
     "peers_moved",
     "fallbacks",
     "dropped_bad_record",
