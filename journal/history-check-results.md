@@ -1,41 +1,51 @@
 # Results of the history check
 
-The [check](outside-checker.md#the-history-check) is model-written. These runs used 956ec5d and
-`checker/run history --seed 3 -k NAME`, on three cores that a full CI run shared. The first six also shared them with a build.
+The [check](outside-checker.md#the-history-check) is model-written, and so are these traces.
 
-| Scenario | Sends | Faults | Safety rules | Rules on delays and failures |
+## The latest runs
+
+These used 2fbfd76 and seed 11: all 20 scenarios, and 19 of them again with `--tls`, since `rotations` always has it. Ten ran at once, on
+three cores each (one on two), beside the fault simulator and a CI run at lower priorities.
+
+| Result | Runs |
+| --- | --- |
+| 77.1 million sends and 7,169 faults, with no loss, duplicate, corruption, stale delivery or false outcome | All 39 |
+| No report of any rule, and no known issue | 37 |
+| 17 and 10 calls failed although a live replica was untried. The retry budget is the probable cause; it was not traced | `replicas`, in both modes |
+
+Ten of those runs are repetitions with the same seed, and each was clean. Four first attempts had ended without a check, when a SIGHUP from
+outside the test ended their processes. The other six ran on cores that other work was also using:
+
+| First attempt | Reports |
+| --- | --- |
+| `daemons`, `daemons --tls`, `lossy_paths` | 11,583 to 112,379 stalls, 842 to 27,914 failures, and late cancellations. In the last two, [15 replies timed out early](bugs/reply-timeout-is-imprecise.md), which breaks a safety rule |
+| `fencing`, `fencing --tls`, `late_reads --tls` | 1 to 6 stalls, and one late cancellation |
+
+## Earlier runs
+
+| Code | Runs | Result |
+| --- | --- | --- |
+| 956ec5d, on three cores that CI shared | 13, with over 17.6 million sends | No loss, duplicate, corruption, stale delivery or false outcome. Six had reports, which are traced below |
+| 2061f5c to fef3fd4, on three cores | Over 30 | The same. The reports are below |
+
+## Traced reports
+
+A seed fixes the faults, so the old reports returned when their seeds were run again on cores that were 25 to 70% idle, except the stalls. The last four rows are from new seeds and scenarios.
+
+| Scenario, seed | Report | Cause | Evidence | Change |
 | --- | --- | --- | --- | --- |
-| `faults` | 3,178,442 | 162 | Clean | 239 stalls, 54 unexplained failures |
-| `outages` | 937,874 | 73 | Clean | One pair fell back |
-| `drains` | 1,723,764 | 77 | Clean | 22 stalls |
-| `fencing`, with 32 supersessions | 1,958,162 | 126 | Clean | Clean |
-| `cancellations`, with 9,293 peer moves | 3,164,991 | 1,392 | Clean | Clean |
-| `late_reads` | 1,660,764 | 160 | Clean | Clean |
-| `drains` again, without the build | 1,746,436 | 77 | Clean | Clean |
-| `daemons` | 1,815,698 | 150 | Clean | 5 stalls, 114 unexplained failures |
-| `streams` | 1,375,066 | 175 | Clean | Clean |
+| `overload`, 4 | 1,845 `delivered_after_successor_was_accepted` | The rule: it gave a default name a successor | The old rule flags 1,841 in the repetition, all from one default-named process | Such a process has no successor, and must never be superseded. No embedded process's message may be delivered over a lease after its exit |
+| `faults`, 3 | 239 stalls of about 2 s | Too little CPU, [as before](history-check-stalls.md) | None in the repetition, or in three more seeds | None |
+| `faults`, 3; `daemons`, 3 | 54 and 114 failures; 51 and 38 in the repetition | The rule: a sender that was paused through its receiver's restart read old receipts afterwards, which counted as evidence of the session | Each followed a pause of 2.8 s, and ended 0.33 s after it, when the sender accepted the successor | Evidence is the latest delivery whose outcome the sender has read. Dating each success by its own delivery had failed, because messages that reached the successor later counted too |
+| `paths`, 4 | 87 failures; 124 in the repetition | [A bug](bugs/cut-off-backend-reported-restarted.md): a backend that is cut off is reported as restarted | Each followed a link flap at a backend | A known issue. With flow pings that seed has none, and seed 8 has one |
+| `outages`, 3 | One pair fell back | [A known issue](bugs/two-rebindings-cause-fallback.md), by its timing | Flushes 0.63 and 0.75 s apart ended three flows in a row, in all three runs | The rule names that issue after three flushes in 3 s |
+| `outages`, 8 | One pair fell back for 84 ms | [A bug](bugs/pause-in-handshake-causes-fallback.md): a pause outlasted the responder's handshake | A capture, and a test that forces it | Fixed |
+| `faults`, 5 | 146 `backpressure` outcomes | The rule: an overload refusal is an outcome on an `Endpoint` | All were short sends during an injected loss | Accepted for short sends after a fault |
+| `replicas`, 1 | 1,269 of 293,151 calls failed with a live replica untried | A bug, now fixed: a failed replica cost less than a live one with a latency tail, and used up the retry budget | One dead replica of four got 25 to 30% of the attempts | None in the same seed since a failed replica ranks last |
+| `proxy_drains`, 1, with pauses | 26 RPCs failed | A proxy's attempts are fail-fast, so a target's pause of a second fails them | The status says `unreachable`, with delivery `unknown` | Documented. The scenario has only drains |
 
-No message was lost, duplicated, corrupted or stale, and no outcome was false. `paths`, `overload`, `stream_drains` and
-`fencing_without_tokens` last ran on ac1473d or just before it, with the safety rules clean.
-
-They then ran on 956ec5d with seed 4, beside a CI run. `stream_drains` and `fencing_without_tokens` were clean. `paths` had 87 unexplained
-failures, as `peer_restarted` or `unreachable`. `overload` reported 1,845 messages as `delivered_after_successor_was_accepted`; the 295 that it lists are from one
-process of its `anonymous_host`. That is an error of the rule, which is not fixed: a default name has no successor, but the check
-treats every later process of a host as one.
-
-## Findings that are not traced
-
-- **Stalls.** Each printed example is a long message that waited 1.7 to 2.3 s without a fault, and then succeeded. A shortage of CPU
-  is the probable cause: `drains` had none when repeated. One of two runs of `fencing_without_tokens` with seed 2 had 81, after an outage and a flush.
-- **`faults`.** A sender that had been paused through its receiver's restart got `peer_restarted` 0.36 s after it resumed. That is
-  a true outcome, which the rule should probably excuse. Dating a session's last success by its delivery removed only 2 of the 54 reports, so that change
-  was dropped. The last three runs above had it.
-- **`daemons`.** The examples are sends by name that failed at once as `unreachable` with delivery `no`. They resemble
-  [a known issue](bugs/daemon-kill-fails-sends-to-idle-initiator.md).
-- **`outages`.** The fallback followed five flushes of the firewall in 2 s, as in [a known issue](bugs/two-rebindings-cause-fallback.md).
-
-Two rules have an allowance. A reply may time out a lease early, which is a known issue. An attached caller may get `timeout` for a reply
-that its daemon confirmed within 50 ms of the deadline, which happened in 5 of 1.8 million sends.
+One rule has an allowance. An attached caller may get `timeout` for a reply that its daemon confirmed within 50 ms of the deadline,
+which happened in 5 of 1.8 million sends.
 
 ## The fault simulator
 
@@ -44,3 +54,7 @@ that its daemon confirmed within 50 ms of the deadline, which happened in 5 of 1
 | e48db07 | 30,000,000 to 30,014,999 | 30013972, an error of the checker: it dated a reply by the pass in which it was read |
 | cf4cad2 | 30,015,000 to 30,049,999 | 30025036: a reply timed out 184 ms before its call's deadline |
 | 956ec5d | 30,050,000 to 30,102,999 | None |
+| 5787cb6 | 30,103,000 to 30,119,999; 3,000 with TLS and 2,000 with traffic patterns | None |
+| 8e111e3 | 30,120,000 to 30,127,999; 2,000 with TLS | None |
+| 065620c | 30,128,000 to 30,131,999 | None |
+| 2fbfd76 | 30,132,000 to 30,181,999; 10,000 with TLS and 5,000 with traffic patterns | 30132654, and 30173258 with TLS: [a reply's failure came about 130 and 94 ms after its call's deadline](bugs/reply-timeout-is-imprecise.md) |

@@ -7,6 +7,7 @@ The [known issues](../docs/known-issues.md) list the open bugs with their tests.
 | Remainder | Evidence |
 | --- | --- |
 | A pair fell back at the end of an outage of 11 s, with the cause "connections from the dial ports get no answer", and then recovered | Once, in the [history check](../docs/guarantees.md#results); not traced |
+| A few calls through a `ReplicaSet` fail while a live replica is untried | 27 in two runs of the [history check](history-check-results.md); probably the retry budget |
 | A client's successor that binds during its daemon's drain holds that drain for 5.3 to 5.6 s | A model-run test; not traced |
 | Three checker tests [still need a core within milliseconds](bugs/intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
 | On the rig, one saturated engine can collapse and keep its peers, and their sends are refused | [The cause and the attempts](saturated-engine.md#what-stands-in-the-way) |
