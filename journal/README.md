@@ -99,7 +99,6 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [The daemon](daemon.md)
 - [gRPC and streams over messages](grpc-streams.md)
 - [ReplicaSet](replica-set.md)
-- [An `Endpoint` on many threads](endpoint-shards.md)
 
 ## Measuring
 

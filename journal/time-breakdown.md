@@ -27,6 +27,33 @@ A busy share on the rig is no measure of spare capacity, because a core with tim
 
 So the hosts are busy, and each must be given less to do: no forwarding between engines, fewer instructions, and shorter passes. The links' queues come second.
 
+## After flow rules and paced grants
+
+The rig ran 2fbfd76 or b601af6, which have the same product code, for 10 s. Its column has the four best runs, of which one refused sends; `docs/performance.md` has all ten. The simulated column has the same command as above.
+
+| | 800 hosts, simulated | One host, wall-clock, eight cores |
+|---|---|---|
+| **Short p99; its limit** | **31.4 µs; 12.0** | **92, 98, 143 and 144 µs; 46 to 83** |
+| Short p50 | 17.7 µs | 19 to 26 µs |
+| Short p99 of half of the hosts; 90%; the last | 31.1; 32.5; 34.8 µs | One host |
+| Traffic: half; 90%; the last | 353.3; 356.5; 364.3 ms, against a limit of 351.4. The long tail is 8 ms | |
+| Computing | 2.96 of 4 cores; the busiest core 87% | Input 52%, output 32%, submission 9%, application 8%, idle 1 to 2% (two runs) |
+| A typical short message waits for | Downlink 1.2 µs, NIC 0.9, sender's core 0.9, receiver's core 0.6, uplink and spine 0.3 | Host 5 to 10 µs, link queues 2 to 4, peers and rig 2 to 3 |
+| The slowest 1% wait for | Each stage's p99: downlink 11.4 µs, uplink 7.7, spine 7.4, sender's core 7.4, receiver's core 4.8, NIC 3.2 | Near the p99: receive ring and input 32 to 72 µs, late submission 14 to 20, output 9 to 16, link queues 6 to 8, peers and rig 20 to 29 |
+| Why the last were last | The longest messages, by shortest-first order | In the runs that fail, one core is up to a second late while the median stays under 40 µs |
+
+Alternated with 2061f5c on a disturbed machine, five runs each:
+
+| | Eight cores: held | Short p50, µs | Short p99, µs | Refused | Six cores, 4 s: utilization |
+|---|---|---|---|---|---|
+| 2061f5c | 1 | 90, 48, 68, 50, 52 | 5,133,828; 352; 4,009,755; 811; 471 | 364,534; 0; 276,466; 98; 251 | 0.32, 0.69, 0.53, 0.74, 0.55 |
+| b601af6 | 3 | 38, 32, 20, 30, 19 | Infinite; 1,638; 92; 408; 98 | 1,056,944; 58,728; 0; 0; 0 | 0.81, 0.52, 0.79, 0.69, 0.70 |
+
+No run on six cores held. `rate --device dpdk` had a median of 1.11 million calls a second against 1.26 for f4fef28, in ten alternated runs each.
+
+**What stands in the way.** The host's work: about 4,300 instructions per call in a flat profile of cache misses, which is over six cores against a limit of 0.9. An engine that falls behind then
+[does not recover by itself](saturated-engine.md#what-stands-in-the-way). The links' queues no longer matter. These machines' own p99 of 46 µs and more leaves no room for a target of 50.
+
 ## On 500 machines
 
 One machine cannot show whether separate kernels connect from cold and carry `lanmark`, up to which rate, and why the last of them are last. **800 machines were refused, and 500
