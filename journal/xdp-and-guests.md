@@ -39,3 +39,9 @@ this driver the device now sends through the packet socket.
 
 `auto` sent single segments through `AF_XDP` on veth only: 365,000 calls/s against 213,000 to 243,000.
 No NIC got that path, so it was removed.
+
+## A panic while the drivers load
+
+A 6.12 guest once panicked in `get_random_u32` during the `modprobe` that ends its boot, before any tframe program ran. The faulting address is inside a five-byte
+no-op, just after `virtio_rng` had loaded. So the likely cause is that the kernel patched that branch while the other emulated CPU ran it. The harness already repeats a boot
+that the emulator loses, and that now includes this step. A panic at any later time still fails the test.

@@ -3,6 +3,7 @@
 import itertools
 import shlex
 import socket
+import subprocess
 import sys
 import time
 from collections.abc import Sequence
@@ -15,6 +16,7 @@ from .network import PORT, Host, Network
 from .process import PipeProcess
 
 BOOT_TIMEOUT_S = 300
+PANIC_EXIT_TIMEOUT_S = 5
 BOOT_ATTEMPT_COUNT = 3
 # Serial ports for processes. Each is used once.
 PROCESS_PORTS = range(2, 10)
@@ -93,12 +95,24 @@ class Guest:
             self._emulator.kill()
             return False
 
+    def _load_drivers(self) -> bool:
+        """Returns False if the guest's kernel panics, which ends the emulator."""
+        drivers = " ".join(NIC_MODELS[model].driver for _, model in self._nics)
+        try:
+            self.run_command(f"modprobe -a virtio_rng {drivers} && ip link set lo up")
+        except (RuntimeError, ConnectionError) as error:
+            try:
+                self._emulator.wait(PANIC_EXIT_TIMEOUT_S)
+            except subprocess.TimeoutExpired:
+                raise error from None
+            print(error)  # The next boot overwrites the console's file.
+            return False
+        return True
+
     def wait_for_boot(self) -> None:
         """Waits for the shell, and loads the NICs' drivers. Software emulation loses about one boot in 40."""
         for _ in range(BOOT_ATTEMPT_COUNT):
-            if self._connect_shell():
-                drivers = " ".join(NIC_MODELS[model].driver for _, model in self._nics)
-                self.run_command(f"modprobe -a virtio_rng {drivers} && ip link set lo up")
+            if self._connect_shell() and self._load_drivers():
                 return
             self._emulator.wait()
             self._start_emulator()
