@@ -221,3 +221,29 @@ fn panic_of_one_poller_fails_the_sends_of_the_others() {
         Err(tframe::SendError::Closed)
     );
 }
+
+#[test]
+fn late_poll_reports_the_timeouts_of_all_peers() {
+    const PEER_COUNT: usize = 500;
+    const SEND_TIMEOUT: Duration = Duration::from_millis(50);
+    let network = MemoryNetwork::new();
+    let mut pollers = network.bind("192.0.2.1:0", &Config::default()).unwrap();
+    let mut poller = pollers.remove(0);
+    let options = SendOptions {
+        tag: 0,
+        timeout_ns: SEND_TIMEOUT.as_nanos() as u64,
+    };
+    for port in (7000..).take(PEER_COUNT) {
+        let address = std::net::SocketAddr::from(([192, 0, 2, 2], port));
+        poller.call(address, b"", options).unwrap();
+    }
+    thread::sleep(2 * SEND_TIMEOUT);
+    poller.poll();
+    let failure_count = std::iter::from_fn(|| poller.poll_event())
+        .filter(|event| matches!(event, Event::Failed { .. }))
+        .count();
+    assert_eq!(
+        failure_count, PEER_COUNT,
+        "timeouts are missing after a poll"
+    );
+}
