@@ -92,9 +92,14 @@ impl<T: Copy> Queue<T> {
     pub fn remove_front(&mut self, count: usize) {
         self.start += count;
         if self.start >= self.values.len() {
-            self.values.clear();
-            self.start = 0;
+            self.clear();
         }
+    }
+
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        self.values.clear();
+        self.start = 0;
     }
 
     /// Moves the shorter side of `index`, if there is room.

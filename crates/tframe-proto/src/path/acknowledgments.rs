@@ -63,6 +63,12 @@ impl Receiver {
         self.received.contains(position)
     }
 
+    /// Returns whether there is no hole, and nothing for a SACK block to report.
+    #[inline(always)]
+    pub fn is_in_order(&self) -> bool {
+        self.received.get_ranges().is_empty() && self.reports.is_empty()
+    }
+
     /// Returns whether a segment at `position` can be recorded.
     #[inline(always)]
     pub fn has_room(&self, position: u64) -> bool {
@@ -152,10 +158,15 @@ impl Receiver {
         }
     }
 
+    #[inline(always)]
+    pub fn record_pure_ack(&mut self) {
+        self.pure_ack_position = self.get_position();
+    }
+
     /// Returns the blocks of one ACK: a duplicate (RFC 2883) or unreported blocks, then the highest
     /// ones again in case an ACK was lost.
     pub fn take_sack_blocks(&mut self) -> SmallVec<[Range<u64>; MAX_SACK_BLOCKS]> {
-        self.pure_ack_position = self.get_position();
+        self.record_pure_ack();
         let mut blocks = SmallVec::new();
         let report_count = if let Some(Report::Duplicate(range)) = self.reports.first() {
             blocks.push(range.clone());

@@ -39,6 +39,13 @@ impl DrainRate {
         self.measured_bytes
     }
 
+    /// Returns whether `in_flight` starts no measurement, and leaves room for any short record.
+    #[inline(always)]
+    pub fn is_negligible(in_flight: u32) -> bool {
+        const { assert!(super::MAX_SHORT_RECORD_BYTES as u32 <= MIN_LIMIT_BYTES / 2) };
+        in_flight < MIN_LIMIT_BYTES / 2
+    }
+
     /// Returns the most bytes with `timeout_ns` to have in flight. The limit covers two round trips
     /// of `min_rtt_ns`, so it shrinks only in a queue.
     fn compute_limit(&self, timeout_ns: Nanos, min_rtt_ns: Nanos) -> u32 {
@@ -61,7 +68,7 @@ impl DrainRate {
         min_rtt_ns: Nanos,
     ) -> (usize, bool) {
         let limit = self.compute_limit(timeout_ns, min_rtt_ns);
-        let is_starting = in_flight >= MIN_LIMIT_BYTES / 2
+        let is_starting = !Self::is_negligible(in_flight)
             && self.measured_bytes == 0
             && (in_flight >= limit / 2
                 || now >= self.started_at + timeout_ns / MEASUREMENTS_PER_TIMEOUT);

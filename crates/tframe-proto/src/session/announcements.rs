@@ -48,6 +48,11 @@ impl AnnouncementWindow {
         self.deferred.contains(&number)
     }
 
+    #[inline]
+    pub(super) fn has_deferred(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
     /// Removes a deferred message that may be announced now.
     #[inline(always)]
     pub(super) fn take_due_message(&mut self) -> Option<u64> {

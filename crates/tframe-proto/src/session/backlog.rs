@@ -130,6 +130,10 @@ impl Backlog {
         now < self.overloaded_until
     }
 
+    pub fn is_standing(&self) -> bool {
+        self.measured_since != 0
+    }
+
     fn was_throttled(&self, now: Nanos) -> bool {
         self.throttled_until > 0 && now < self.throttled_until + MIN_OVERLOAD_NS
     }

@@ -175,6 +175,12 @@ impl Lease {
         }
     }
 
+    /// Returns whether `start_holding_time` has work.
+    #[inline]
+    pub fn has_new_token(&self) -> bool {
+        self.peer_token.is_some_and(|token| !token.is_time_valid)
+    }
+
     /// Drops a token whose holding time has not started, before the session moves to an engine whose
     /// clock reading may precede the token's arrival.
     pub fn discard_new_token(&mut self) {

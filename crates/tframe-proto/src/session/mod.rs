@@ -29,6 +29,7 @@ mod send_usage;
 mod shared_lease;
 mod slots;
 mod state;
+mod steady;
 mod tag_index;
 mod transfers;
 

@@ -142,7 +142,7 @@ impl Engine {
             && let Some(path) = self
                 .data
                 .subflows
-                .get_mut(index)
+                .get_steady_mut(index)
                 .and_then(|subflow| subflow.session.get_path_mut())
         {
             let buffer = plaintext_buffer.as_deref_mut();
@@ -201,7 +201,7 @@ impl Engine {
             Frame::Receipt(ref numbers) => {
                 let mut numbers = numbers.clone();
                 while !numbers.is_empty()
-                    && let Some(subflow) = self.data.subflows.get_mut(index)
+                    && let Some(subflow) = self.data.subflows.get_steady_mut(index)
                     && let Some(run) = subflow.session.take_receipt_run(&mut numbers)
                 {
                     self.handle_receipt(now, index, run, recipient)
@@ -240,7 +240,7 @@ impl Engine {
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
         self.bulk.link_state.record_short_message(now);
-        let Some(subflow) = self.data.subflows.get_mut(index) else {
+        let Some(subflow) = self.data.subflows.get_steady_mut(index) else {
             return;
         };
         if !subflow.session.is_acceptable(number, &mut self.counters) {
@@ -267,7 +267,7 @@ impl Engine {
         if let Some(handler) = &mut recipient.handler
             && self.delivery.events.can_bypass()
             && ticket.is_none_or(|ticket| self.delivery.events.is_local(ticket))
-            && let Some(subflow) = self.data.subflows.get_mut(index)
+            && let Some(subflow) = self.data.subflows.get_steady_mut(index)
             && let time = (recipient.read_clock)()
             && self.delivery.lending.is_open(now, time)
             && let Some(Validity {
@@ -331,8 +331,9 @@ impl Engine {
         number: u64,
         role: Role,
     ) -> Option<(MessageId, Option<Ticket>)> {
-        let subflow = self.data.subflows.get_mut(index)?;
+        let subflow = self.data.subflows.get_steady_mut(index)?;
         if matches!(role, Role::Reply { .. })
+            && !subflow.session.is_steady()
             && subflow.held.has_dropped_replies()
             && let Some(reply) =
                 subflow.accept_repeated_reply(number, role, &mut self.delivery.receive_budget)
@@ -373,7 +374,7 @@ impl Engine {
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
         while !numbers.is_empty()
-            && let Some(subflow) = self.data.subflows.get_mut(index)
+            && let Some(subflow) = self.data.subflows.get_steady_mut(index)
             && let Some(confirmation) = subflow
                 .session
                 .confirm_next(&mut numbers, &mut self.data.records)

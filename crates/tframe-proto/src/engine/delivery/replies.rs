@@ -23,7 +23,7 @@ impl Engine {
         ticket: Ticket,
         data: &[u8],
     ) {
-        if let Some(subflow) = self.data.subflows.get_mut(id.subflow.index)
+        if let Some(subflow) = self.data.subflows.get_steady_mut(id.subflow.index)
             && (subflow.check_lease(time_bound, id, Some(ticket)))
                 .is_some_and(|validity| time_bound < validity.valid_until)
             && let Some(from) = &subflow.identity
@@ -101,7 +101,7 @@ impl Engine {
         from: Arc<PeerIdentity>,
         data: Bytes,
     ) {
-        if let Some(subflow) = self.data.subflows.get_mut(id.subflow.index) {
+        if let Some(subflow) = self.data.subflows.get_steady_mut(id.subflow.index) {
             subflow.confirm_message(now, id);
         }
         (self.delivery.receive_budget.replies).add_unread_reply(data.len());

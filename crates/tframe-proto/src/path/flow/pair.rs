@@ -235,7 +235,7 @@ impl FlowPair {
                 if class == Class::Short {
                     let id = records.allocate(AckPolicy::Prompt);
                     records[id].pad_to(SEGMENT_BYTES - flow.get_extra_record_bytes());
-                    flow.send_record(now, id, class, 0, records, writer);
+                    flow.send_record(now, (id, &mut records[id]), class, 0, writer);
                     *unsent_count -= 1;
                 } else {
                     let count = BURST_SEGMENTS

@@ -164,6 +164,22 @@ impl Sender {
     }
 
     #[inline(always)]
+    pub fn get_probe_deadline(&self) -> Nanos {
+        self.timer.get_deadline()
+    }
+
+    /// Returns whether all bytes in flight are short, and have been sent once and not overtaken.
+    #[inline]
+    pub fn is_steady(&self) -> bool {
+        self.acknowledged_position >= self.recovery_end
+            && self.loss_check_at == Nanos::MAX
+            && self.scoreboard.get_in_flight(Class::Long) == 0
+            && !self.has_waiting_spans()
+            && self.timer.get_timeout_count() == 0
+            && !self.prefers_head_probe()
+    }
+
+    #[inline(always)]
     pub fn set_peer_window(&mut self, bytes: u32) {
         self.peer_window_bytes = bytes.max(4 * self.segment_size);
     }
@@ -203,6 +219,18 @@ impl Sender {
             self.drain_rate
                 .admit_bytes(now, in_flight, timeout_ns, self.rtt.get_minimum());
         room.min(self.get_room(Class::Short))
+    }
+
+    /// Like `admit_unscheduled` for one record of `length` bytes, without the test of the windows.
+    #[inline(always)]
+    pub fn admit_record(
+        &mut self,
+        now: Nanos,
+        length: usize,
+        get_timeout: impl FnOnce() -> Nanos,
+    ) -> bool {
+        let in_flight = self.scoreboard.get_in_flight(Class::Short);
+        DrainRate::is_negligible(in_flight) || self.admit_unscheduled(now, get_timeout()) >= length
     }
 
     /// Returns whether a delayed acknowledgment would soon block `class`.

@@ -149,7 +149,7 @@ impl Sender {
     }
 
     #[inline(always)]
-    fn prefers_head_probe(&self) -> bool {
+    pub(super) fn prefers_head_probe(&self) -> bool {
         (self.recovery.as_ref()).is_some_and(|recovery| recovery.prefers_head_probe)
     }
 

@@ -1,0 +1,97 @@
+//! The steady state of a session, in which only short messages, receipts and acknowledgments are pending.
+//!
+//! One word, `steady_until`, replaces the tests for every other kind of work and all their deadlines. The general
+//! transmission sets it, and any access outside the short-message path clears it. Debug builds verify it at each use.
+
+use super::state::Session;
+use crate::Nanos;
+use crate::collections::RecordStore;
+use crate::driver::Output;
+use crate::path::{Class, PacketWriter, Path};
+use crate::timeouts::CALLER_KEEPALIVE_NS;
+
+impl Session {
+    #[inline(always)]
+    pub fn is_steady(&self) -> bool {
+        self.steady_until != 0
+    }
+
+    #[inline(always)]
+    pub fn end_steady_state(&mut self) {
+        self.steady_until = 0;
+    }
+
+    /// Follows `transmit_short`. The owner has no work for the session before `deadline`.
+    #[inline]
+    pub fn begin_steady_state(&mut self, deadline: Nanos) {
+        if let Some(path) = self.path.as_ref().filter(|_| self.has_only_short_work()) {
+            // Arrivals only postpone the keepalive, and an open request shortens it to this interval.
+            let keepalive_at = path.get_receive_time() + CALLER_KEEPALIVE_NS;
+            self.steady_until = deadline.min(keepalive_at).min(self.get_rare_deadline());
+        }
+    }
+
+    /// Returns whether `transmit_short` would do no more than `transmit_steady`.
+    #[inline]
+    fn has_only_short_work(&self) -> bool {
+        self.sendable.is_empty()
+            && self.segmented.is_empty()
+            && self.path.as_ref().is_some_and(Path::is_steady)
+            && self.outbox.is_steady()
+            && !self.lease.has_new_token()
+            && !self.is_resync_due()
+            && !self.announcements.has_deferred()
+            && !self.is_peer_closing()
+            && self.failed_replies.is_empty()
+    }
+
+    /// Sends the only unsent record, or the receipts or the acknowledgment that are due. Returns the session's
+    /// deadline, or `None` if `transmit_short` must follow. `writer` has capacity.
+    #[inline(always)]
+    pub fn transmit_steady(
+        &mut self,
+        now: Nanos,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) -> Option<Nanos> {
+        if now >= self.steady_until {
+            return None;
+        }
+        debug_assert!(self.has_only_short_work());
+        if self.outbox.has_unsent_records() || self.inbox.get_due_policy(now, false).is_some() {
+            self.send_sole_record(now, records, writer)?;
+        }
+        let flow = self.path.as_mut()?.get_flow_mut()?;
+        flow.send_due_acks(now, writer);
+        let deadline = flow.get_common_deadline();
+        Some((self.steady_until.min(deadline)).min(self.get_message_deadline()))
+    }
+
+    /// Returns `None` unless that record was all that is due.
+    #[inline(never)]
+    fn send_sole_record(
+        &mut self,
+        now: Nanos,
+        records: &mut RecordStore,
+        writer: &mut PacketWriter<'_, impl Output>,
+    ) -> Option<()> {
+        let path = self.path.as_mut()?;
+        let (key, capacity) = (path.get_send_key(), path.get_short_capacity());
+        let flow = path.get_flow_mut()?;
+        if flow.is_window_low(Class::Short) {
+            return None;
+        }
+        let id = if self.outbox.has_unsent_records() {
+            let id = self.outbox.take_sole_record(now, flow)?;
+            writer.record_short_messages();
+            super::outbox::update_reply_policy(now, &mut records[id], flow);
+            id
+        } else {
+            records.allocate(self.inbox.get_due_policy(now, false)?)
+        };
+        let record = &mut records[id];
+        super::send::append_frames(now, &mut self.inbox, &mut self.lease, record, capacity);
+        flow.send_record(now, (id, record), Class::Short, key, writer);
+        (self.inbox.get_due_policy(now, false).is_none()).then_some(())
+    }
+}
