@@ -25,6 +25,7 @@ mod expiring_map;
 mod faults;
 mod firewall;
 mod floor;
+mod forgery;
 mod middlebox;
 mod nat;
 mod network;

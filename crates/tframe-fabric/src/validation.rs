@@ -151,6 +151,7 @@ impl NetworkConfig {
             untagged_delay_us in 0..=DAY_MS * 1000,
             corruption in 0.0..=1.0,
             header_corruption in 0.0..=1.0,
+            forgery in 0.0..=1.0,
         });
         let rack_count = host_count.div_ceil(self.rack_size);
         for (index, rule) in faults.partitions.iter().enumerate() {

@@ -80,6 +80,9 @@ fn format_replay_command(seed: u64, options: &FaultOptions) -> String {
     if options.tls {
         command += " --tls";
     }
+    if options.forge {
+        command += " --forge";
+    }
     if let Some(engines) = options.engines {
         command += &format!(" --engines {engines}");
     }

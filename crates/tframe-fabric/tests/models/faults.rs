@@ -1,4 +1,4 @@
-use tframe_fabric::{Change, Checksum, Delivery, DropReason, FaultConfig, Header};
+use tframe_fabric::{Change, Checksum, Delivery, DropReason, FaultConfig, Header, flags};
 
 use crate::common::build_packet;
 use crate::harness::Harness;
@@ -167,4 +167,24 @@ fn a_slow_spine_link_has_its_own_rate_until_the_fault_ends() {
     );
     harness.apply(Change::Faults(FaultConfig::default()));
     assert_eq!(measure_gbps(&mut harness, 0, 4), 25.0);
+}
+
+#[test]
+fn forgery_changes_a_field_or_answers_the_sender() {
+    let (_, originals) = send_stream("");
+    let (_, deliveries) = send_stream("forgery = 1");
+    let headers = Vec::from_iter(deliveries.iter().map(|delivery| delivery.packet.header));
+    let source = originals[0].packet.header.source;
+    let (answers, forwarded): (Vec<Header>, _) =
+        (headers.iter()).partition(|header| header.destination == source);
+    assert_eq!(headers.len(), 2000);
+    assert!(answers.iter().any(|header| header.has_flag(flags::RST)));
+    assert!(
+        answers
+            .iter()
+            .any(|header| header.options.iter().count() == 1)
+    );
+    for flag in [flags::RST, flags::FIN, flags::ECE] {
+        assert!(forwarded.iter().any(|header| header.has_flag(flag)));
+    }
 }

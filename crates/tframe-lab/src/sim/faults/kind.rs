@@ -92,6 +92,8 @@ pub enum FaultKind {
     Overload,
     /// The firewall keeps its entries and admits no new one
     FullFirewall,
+    /// A party on the path forges TCP fields, resets and acknowledgments, and answers to pings and probes
+    Forgery,
 }
 
 impl FaultKind {

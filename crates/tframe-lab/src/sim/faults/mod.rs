@@ -64,6 +64,9 @@ pub struct FaultOptions {
     /// Require mutual TLS, update keys often, and check that no nonce is reused
     #[arg(long, alias = "sealed")]
     pub tls: bool,
+    /// With --tls, add the fault `forgery` to every schedule
+    #[arg(long, requires = "tls", conflicts_with = "traffic")]
+    pub forge: bool,
     /// Print the schedule and what each application saw
     #[arg(long)]
     pub verbose: bool,

@@ -31,6 +31,7 @@ pub(super) enum Effect {
         payload: f64,
         header: f64,
     },
+    Forgery(f64),
     Blocking(BlockRule),
     Normalizer(NormalizerConfig),
     PathMtu(usize),
@@ -83,6 +84,7 @@ impl Effect {
                 payload: first / 4.0,
                 header: second / 4.0,
             },
+            FaultKind::Forgery => Self::Forgery(probability * 2.5),
             FaultKind::Blocking => Self::Blocking(BlockRule {
                 matches: draw_choice(rng, [Match::Framed, Match::Framed, Match::Tagged]),
                 direction,
@@ -143,6 +145,7 @@ impl Effect {
             Self::Corruption { payload, header } => {
                 (faults.corruption, faults.header_corruption) = (payload, header)
             }
+            Self::Forgery(probability) => faults.forgery = probability,
             Self::Blocking(rule) => firewall.rules.push(rule),
             Self::Normalizer(normalizer) => firewall.normalizer = normalizer,
             Self::PathMtu(mtu) => firewall.path_mtu = Some(mtu),

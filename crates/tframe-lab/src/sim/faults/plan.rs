@@ -105,6 +105,9 @@ impl Plan {
         if !options.only.is_empty() {
             all_kinds = options.only.iter().copied().sorted().dedup().collect();
         }
+        if options.forge && !all_kinds.contains(&FaultKind::Forgery) {
+            all_kinds.push(FaultKind::Forgery);
+        }
         let traffic = Rng::with_seed(derive_seed(seed, 4)).choice(options.traffic.iter().copied());
         if let Some(traffic) = traffic {
             all_kinds = traffic.draw_faults(&mut rng);

@@ -130,15 +130,26 @@ mod tests {
 
     #[test]
     fn sealed_schedules_keep_every_promise() {
+        assert_promises_kept(false);
+    }
+
+    #[test]
+    fn forged_headers_break_no_promise() {
+        assert_promises_kept(true);
+    }
+
+    fn assert_promises_kept(forge: bool) {
         let options = FaultOptions {
             tls: true,
+            forge,
             ..FaultOptions::default()
         };
         for seed in 0..40 {
             let result = run_seed(seed, &options);
             assert!(
                 result.violations.is_empty(),
-                "replay with: tframe faults --seed {seed} --verbose --tls\n{:#?}",
+                "replay with: tframe faults --seed {seed} --verbose --tls{}\n{:#?}",
+                if forge { " --forge" } else { "" },
                 result.violations[0]
             );
             assert!(result.delivered_count > 0 && result.sealed_count > 0);
