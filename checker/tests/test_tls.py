@@ -2,6 +2,7 @@
 
 import base64
 import json
+import shutil
 import subprocess
 import tempfile
 import time
@@ -249,3 +250,24 @@ def test_daemon_refuses_credentials_of_its_own(lab: Lab, authority: Authority) -
     result = run_tframe(lab, lab.create_network(1).hosts[0], arguments, issue_pair(authority)[0])
     assert result.returncode == 1
     assert "tls is a setting of each application" in result.stderr
+
+
+def test_private_key_goes_only_to_a_daemon_that_owns_its_directory(lab: Lab, authority: Authority) -> None:
+    host = lab.create_network(1).hosts[0]
+    directory = Path(lab.resources.enter_context(tempfile.TemporaryDirectory()))
+    directory.chmod(0o1777)
+    binary, socket_path = shutil.copy(lab.cluster.binary, directory), directory / "daemon.sock"
+    capabilities = "+net_raw,+net_admin"
+    command = f"setpriv --reuid=nobody --inh-caps={capabilities} --ambient-caps={capabilities}"
+    lab.start_program(
+        host.namespace, f"{command} {binary} daemon --socket {socket_path}".split(), "daemon.log"
+    )
+    lab.cluster.wait_until(socket_path.is_socket, 10, "socket")
+    config = f'daemon = "{socket_path}"\n{issue_pair(authority)[0]}'
+    arguments = f"pipe --bind {host.address}:7000"
+    result = run_tframe(lab, host, arguments, config)
+    assert result.returncode == 1
+    assert "does not get tls.private_key" in result.stderr
+    shutil.chown(directory, "nobody")
+    result = run_tframe(lab, host, arguments, config)
+    assert result.returncode == 0, result.stderr
