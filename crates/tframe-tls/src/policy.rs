@@ -86,17 +86,30 @@ impl Policy {
         }
     }
 
-    /// Checks that a path of `principal` may carry the messages for `address`.
+    /// Checks that a path of `principal` may carry the messages for `address`. If several keys spell its
+    /// longest subnet, each of them must list the principal.
     pub fn check_address(&self, principal: &Principal, address: IpAddr) -> Result<(), PolicyError> {
         let address = address.to_canonical();
         let entry = (self.expected_principals.iter())
+            .map(|(&subnet, expected)| (unmap_subnet(subnet), !expected.contains(principal)))
             .filter(|(subnet, _)| subnet.contains(&address))
-            .max_by_key(|(subnet, _)| subnet.prefix_len());
+            .max_by_key(|&(subnet, is_refused)| (subnet.prefix_len(), is_refused));
         match entry {
-            Some((&subnet, expected)) if !expected.contains(principal) => Err(
-                PolicyError::UnexpectedPrincipal(principal.clone(), address, subnet),
-            ),
+            Some((subnet, true)) => Err(PolicyError::UnexpectedPrincipal(
+                principal.clone(),
+                address,
+                subnet,
+            )),
             _ => Ok(()),
         }
+    }
+}
+
+/// Returns the IPv4 subnet that a subnet of IPv4-mapped addresses stands for, and any other unchanged.
+fn unmap_subnet(subnet: IpNet) -> IpNet {
+    let address = subnet.addr().to_canonical();
+    match subnet.prefix_len().checked_sub(96) {
+        Some(prefix_length) if address.is_ipv4() => IpNet::new_assert(address, prefix_length),
+        _ => subnet,
     }
 }

@@ -131,11 +131,14 @@ impl Protection {
         (exchange.export_secrets(&context)).map_err(|error| self.record_error(error))
     }
 
-    /// Checks that an authenticated responder may answer at the dialled `address`. This precedes the hellos,
-    /// because an endpoint whose dial was redirected to itself gets none.
+    /// Checks that an authenticated responder is allowed, and may answer at the dialled `address`. This
+    /// precedes the hellos: one discloses a name, and an endpoint whose dial was redirected to itself gets none.
     pub fn check_responder(&mut self, address: IpAddr) -> Result<(), DialFailure> {
         let responder = self.peer.as_ref().filter(|_| self.is_initiator);
-        (responder.map_or(Ok(()), |peer| peer.0.check_address(address)))
+        responder
+            .map_or(Ok(()), |AuthenticatedPeer(peer)| {
+                peer.check_name(None).and(peer.check_address(address))
+            })
             .map_err(|error| self.record_error(error))
     }
 

@@ -60,7 +60,7 @@ pub struct PathSecrets {
 }
 
 impl PathSecrets {
-    /// The label for the TLS exporter (RFC 8446, section 7.5), which gets no context.
+    /// The label for the TLS exporter (RFC 8446, section 7.5). Its context is the two offers.
     pub const EXPORTER_LABEL: &[u8] = b"EXPORTER-tframe";
     /// The number of bytes to export.
     pub const LENGTH: usize = 4 * SECRET_BYTES;

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use tframe_proto::wire::record::{self, AckPolicy};
 use tframe_proto::wire::starts_with_offer;
-use tframe_proto::{Config, Delivery, Destination, Event, FailureReason};
+use tframe_proto::{Config, Delivery, Destination, Event, FailureReason, format_default_name};
 use tframe_tls::{
     Issuer, KeyType, Mode, PemSource, PemSources, ReloadSource, Reloader, TimeProvider,
     TlsAuthenticator, TlsConfig, UnixTime,
@@ -301,6 +301,45 @@ fn policy_limits_principals_and_addresses_but_not_the_endpoint_itself() {
     assert_eq!(fleet.list_senders(judge), [Some(INDEX), Some(SEARCH)]);
 }
 
+/// Returns whether `bytes` starts with a sealed record of a stream.
+fn is_sealed_record(bytes: &[u8]) -> bool {
+    matches!(*bytes, [high, low, 0x80, a, b, ..] if [high, low] == [!a, !b])
+}
+
+#[test]
+fn a_responder_that_is_not_allowed_gets_no_hello() {
+    let mut fleet = Fleet::new();
+    let mut config = create_config(Mode::Required);
+    config.allowed_principals = Some([].into());
+    let client = fleet.start_as(SEARCH, 1, SEARCH, config);
+    fleet.start(INDEX, 2, Some(Mode::Required));
+    fleet.network.edit_write = Some(Box::new(|_, bytes| {
+        assert!(!is_sealed_record(bytes), "a hello has been answered");
+    }));
+    fleet.assert_refused(client, 2, client, "not in allowed_principals");
+}
+
+#[test]
+fn another_principal_cannot_reflect_messages_to_their_sender() {
+    let mut fleet = Fleet::new();
+    let mut config = create_config(Mode::Required);
+    let expected_principals = [INDEX.parse().unwrap()].into();
+    (config.expected_principals).insert("192.0.2.2/32".parse().unwrap(), expected_principals);
+    let victim = fleet.start_as("", 1, SEARCH, config);
+    // With the victim's seed, its first hello is a copy of the one that it will get from the victim.
+    let sources = issue(&fleet.issuer, INDEX, LIFETIME_S);
+    let reflector = fleet.start_with(
+        (&format_default_name(get_address(1), 1), 2),
+        Some((create_config(Mode::Required), sources)),
+        |config| (config.incarnation, config.seed) = (1, 1),
+    );
+    let tags = [(reflector, 1), (victim, 2)]
+        .map(|(sender, host)| (fleet.network).start_send(sender, get_address(host).into(), SECOND));
+    let outcome = fleet.network.wait_for_outcome(victim, tags[1].unwrap());
+    assert_eq!(outcome, Err(FailureReason::Rejected));
+    assert!(fleet.list_senders(victim).is_empty());
+}
+
 #[test]
 fn an_authenticated_successor_stops_its_predecessor() {
     let mut fleet = Fleet::new();
@@ -411,9 +450,7 @@ fn a_rejection_without_a_mac_stops_nobody() {
     {
         let mut is_done = false;
         assert_no_path(1, move |position, bytes| {
-            let is_sealed =
-                matches!(bytes[..], [high, low, 0x80, a, b, ..] if [high, low] == [!a, !b]);
-            let is_due = [true, position > 0, is_sealed][step];
+            let is_due = [true, position > 0, is_sealed_record(bytes)][step];
             if is_due && !std::mem::replace(&mut is_done, true) {
                 *bytes = build_record(&[REJECT_FRAME, rejection], position);
             }

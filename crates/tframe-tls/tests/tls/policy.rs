@@ -71,6 +71,43 @@ fn the_longest_subnet_says_who_answers_at_an_address() {
 }
 
 #[test]
+fn a_subnet_of_mapped_addresses_restricts_ipv4_peers() {
+    let policy: Policy = toml::from_str(&format!(
+        r#"[expected_principals]
+        "192.0.2.0/24" = ["{SEARCH}"]
+        "::ffff:192.0.2.128/121" = ["{INDEX}"]
+        "192.0.2.192/26" = []
+        "::/0" = []"#
+    ))
+    .unwrap();
+    for (address, expected) in [
+        ("192.0.2.1", [true, false]),
+        ("192.0.2.129", [false, true]),
+        ("192.0.2.200", [false, false]),
+        ("198.51.100.1", [true, true]),
+    ] {
+        let address = address.parse().unwrap();
+        let results =
+            get_principals().map(|principal| policy.check_address(&principal, address).is_ok());
+        assert_eq!(results, expected, "{address}");
+    }
+}
+
+#[test]
+fn two_spellings_of_one_subnet_both_apply() {
+    let policy: Policy = toml::from_str(&format!(
+        r#"[expected_principals]
+        "192.0.2.0/24" = ["{SEARCH}"]
+        "192.0.2.9/24" = ["{SEARCH}", "{INDEX}"]"#
+    ))
+    .unwrap();
+    let address = "192.0.2.1".parse().unwrap();
+    let results =
+        get_principals().map(|principal| policy.check_address(&principal, address).is_ok());
+    assert_eq!(results, [true, false]);
+}
+
+#[test]
 fn a_setting_that_no_certificate_could_match_is_an_error() {
     for (text, expected) in [
         (r#"allowed_principals = ["*.example.org"]"#, "wildcard"),
