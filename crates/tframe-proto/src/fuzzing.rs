@@ -169,7 +169,7 @@ pub fn check_sealed(input: &[u8]) -> bool {
             opener,
             segments,
             &mut OffsetResolver::default(),
-            |range| buffer.get_mut(range),
+            |range| Some((&mut buffer, range.start)),
         )?;
         Some(buffer[range].to_vec())
     };

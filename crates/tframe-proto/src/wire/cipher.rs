@@ -138,8 +138,8 @@ impl Ciphers {
     #[inline(always)]
     pub fn prefetch_keys(&self) {
         for keys in [&self.opener.keys, &self.sealer.keys] {
-            let context = keys.oldest_key.aead.get_context();
-            prefetch_bytes(context.cast(), size_of::<tframe_aead::Context>());
+            let address = keys.oldest_key.aead.get_address();
+            prefetch_bytes(address, tframe_aead::EXPANDED_KEY_BYTES);
         }
     }
 }
@@ -354,8 +354,8 @@ pub struct Opener {
 }
 
 impl Opener {
-    /// Decrypts a unit into `plaintext`, which has the length of `ciphertext`, and returns whether
-    /// it is authentic. Otherwise `plaintext` is overwritten with unspecified bytes.
+    /// Decrypts a unit to an offset in a buffer, which it extends as needed, and returns whether it is
+    /// authentic. Otherwise that range of the buffer may be overwritten with zeros.
     ///
     /// The caller limits `position` to its receive window, because it derives the keys up to there.
     #[inline(always)]
@@ -365,16 +365,11 @@ impl Opener {
         position: u64,
         aad: &[u8],
         (ciphertext, mac): (&[u8], &Mac),
-        plaintext: &mut [u8],
+        output: (&mut Vec<u8>, usize),
     ) -> bool {
         let is_authentic = self.failure_count < MAX_FAILURE_COUNT
             && self.keys.get_key(position).is_some_and(|key| {
-                (key.aead).open(
-                    &key.build_nonce(position),
-                    aad,
-                    (ciphertext, mac),
-                    plaintext,
-                )
+                (key.aead).open(&key.build_nonce(position), aad, (ciphertext, mac), output)
             });
         self.failure_count += u64::from(!is_authentic);
         is_authentic
@@ -424,10 +419,10 @@ mod tests {
     }
 
     fn open_unit(opener: &mut Opener, position: u64, unit: &[u8]) -> bool {
-        let mut plaintext = [0; 4];
+        let mut plaintext = Vec::new();
         let parts = unit.split_last_chunk().unwrap();
-        let is_authentic = opener.open(position, b"header", parts, &mut plaintext);
-        assert_eq!(is_authentic, &plaintext == b"data");
+        let is_authentic = opener.open(position, b"header", parts, (&mut plaintext, 0));
+        assert_eq!(is_authentic, plaintext == b"data");
         is_authentic
     }
 

@@ -203,11 +203,10 @@ impl FlowPair {
                         position: run.position,
                         segment_size: SEGMENT_BYTES,
                     };
-                    let (segments, mut buffer) =
-                        ((segment.header.window, run.bytes), [0; SEGMENT_BYTES]);
+                    let (segments, mut buffer) = ((segment.header.window, run.bytes), Vec::new());
                     location
-                        .open(opener, segments, &mut OffsetResolver::default(), |range| {
-                            buffer.get_mut(..range.len())
+                        .open(opener, segments, &mut OffsetResolver::default(), |_| {
+                            Some((&mut buffer, 0))
                         })
                         .is_some()
                 });

@@ -36,8 +36,8 @@ fn open_segments(
     let sealed_offset = run.compute_sealed_length(offset);
     let window = tag::encode(1, run.position, sealed_offset, SEGMENT_BYTES);
     let (mut resolver, mut buffer) = (OffsetResolver::default(), vec![0; segments.len()]);
-    let range = run.open(opener, (window, segments), &mut resolver, |range| {
-        buffer.get_mut(..range.len())
+    let range = run.open(opener, (window, segments), &mut resolver, |_| {
+        Some((&mut buffer, 0))
     })?;
     Some((range.start, buffer[..range.len()].to_vec()))
 }
