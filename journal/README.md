@@ -42,6 +42,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Promises on recovery, addresses and names that were narrowed](promise-limits-identity.md)
 - [Sealed records and segments](sealed-records.md)
 - [Credentials and the TLS exchange](tls-exchange.md)
+- [Review of mutual TLS](security-review.md)
 
 ## Connections
 

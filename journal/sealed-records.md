@@ -70,7 +70,7 @@ arrived once within a second, in 240 seeds per field (simulated; 12 run as tests
 - The first version of these tests passed with malformed forgeries, which the parser dropped. Each test now also
   requires the forgery's effect on a counter.
 
-Not covered: timestamps, pings and claim answers, and forgery in the emulator.
+`tframe faults --tls --forge` adds timestamps, pings and claim answers, together with every other fault.
 
 ## Cost without sealing
 

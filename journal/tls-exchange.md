@@ -82,7 +82,7 @@ early draw, three runs had none.
   looks for the payload in a capture. One sets the clock back an hour, before its certificate's start. One saw a second SYN under
   CPU load, which plaintext runs of it also fail under.
 - libFuzzer ran `tls` 199,000 times and `pem` 522,000 times, without a finding.
-- Not done: a review by someone who wrote none of it; forged timestamps, pings and claim answers; forgery in the emulator.
+- The [review](security-review.md) found four further holes.
 
 ## Limits
 

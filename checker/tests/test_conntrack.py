@@ -116,6 +116,7 @@ def read_capture(path: Path, display_filter: str, *fields: str) -> list[list[str
     return [line.split("\t") for line in output.splitlines()]
 
 
+@pytest.mark.own_credentials
 @pytest.mark.usefixtures("raise_priority")
 def test_capture_shows_bursts_with_slot_and_offset_in_the_header(lab: Lab) -> None:
     network = create_nat_network(lab)

@@ -174,6 +174,7 @@ def test_ping_and_doctor_name_the_principal_or_the_cause(lab: Lab, authority: Au
         (untrusting, "failure", "no trust root has issued"),
         (untrusting.replace("root.pem", "both.pem"), "failure", "UnknownCA"),
         (f'{config}tls.allowed_principals = ["urn:other"]', "failure", "not in allowed_principals"),
+        (f'{config}tls.expected_principals."0.0.0.0/0" = []', "failure", "not in expected_principals"),
         (f'{config}name = "other"', "failure", "does not prove the name"),
     ):
         result = run_tframe(lab, host, f"doctor --json {server.address}", probe_config)
@@ -181,6 +182,33 @@ def test_ping_and_doctor_name_the_principal_or_the_cause(lab: Lab, authority: Au
         assert findings[-1]["verdict"] == expected_verdict, findings
         assert expected_detail in findings[-1]["detail"]
     assert "no trust root has issued" in server.log_path.read_text()
+
+
+def test_doctor_names_the_cause_of_each_unusable_certificate(lab: Lab, authority: Authority) -> None:
+    host, config = lab.create_network(1).hosts[0], issue_pair(authority)[0]
+    leaf, name = "-addext basicConstraints=CA:FALSE", f"-addext subjectAltName=URI:{CLIENT}"
+
+    def issue_with(stem: str, extensions: str, offset_days: int = 0) -> str:
+        arguments = f"req -x509 -CA root.pem -CAkey root.key -key client.key -subj /CN={stem}"
+        run_openssl(authority.directory, f"{arguments} {extensions} -out {stem}.pem", offset_days)
+        return config.replace("client.pem", f"{stem}.pem")
+
+    for probe_config, expected_detail in (
+        (config.replace("client.pem", "absent.pem"), "No such file"),
+        (issue_with("old", f"{leaf} {name}", -31), "expired"),
+        (issue_with("early", f"{leaf} {name}", 1), "not valid yet"),
+        (config.replace("client.key", "server.key"), "it is not the key of"),
+        (config.replace("root.pem", "server.pem"), "no trust root has issued"),
+        (issue_with("authority", name), "basicConstraints=CA:FALSE"),
+        (issue_with("nameless", leaf), "no URI or DNS name"),
+        (issue_with("ambiguous", f"{leaf} {name},URI:{SERVER}"), "has 2 URIs"),
+        (issue_with("wildcard", f"{leaf} -addext subjectAltName=DNS:*.example.org"), "wildcard"),
+        (issue_with("one_role", f"{leaf} {name} -addext extendedKeyUsage=serverAuth"), "needs both"),
+    ):
+        result = run_tframe(lab, host, "doctor --json", probe_config)
+        (finding,) = (each for each in json.loads(result.stdout)["findings"] if each["check"] == "tls")
+        assert finding["verdict"] == "failure", finding
+        assert expected_detail in finding["detail"]
 
 
 def test_files_load_as_tools_save_them_or_the_error_names_path_and_cause(

@@ -7,8 +7,11 @@ KEY_OPTIONS = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc"
 SHARED_PRINCIPAL = "spiffe://example.org/checker"
 
 
-def run_openssl(directory: Path, arguments: str) -> None:
-    subprocess.run(["openssl", *arguments.split()], cwd=directory, check=True, capture_output=True)
+def run_openssl(directory: Path, arguments: str, offset_days: int = -2) -> None:
+    """Certificates are valid for 30 days from offset_days, because some tests set the clock back."""
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
+    command = ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset_days:+}d", "openssl", *arguments.split()]
+    subprocess.run(command, cwd=directory, check=True, capture_output=True)
 
 
 class Authority:

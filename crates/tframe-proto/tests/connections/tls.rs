@@ -1,7 +1,7 @@
 //! Modes, names and rotation, with real certificates and a party that changes the streams.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use tframe_proto::wire::record::{self, AckPolicy};
@@ -455,6 +455,74 @@ fn a_rejection_without_a_mac_stops_nobody() {
                 *bytes = build_record(&[REJECT_FRAME, rejection], position);
             }
         });
+    }
+}
+
+/// Returns the frames of each record without a MAC that two endpoints in `mode` write for one message.
+fn capture_frames(mode: Option<Mode>) -> Vec<Vec<u8>> {
+    let (mut fleet, (sender, receiver)) = (Fleet::new(), mpsc::channel());
+    let [client, _] = [(SEARCH, 1), (INDEX, 2)].map(|(name, host)| fleet.start(name, host, mode));
+    fleet.network.edit_write = Some(Box::new(move |index, bytes| {
+        sender.send((index, bytes.clone())).unwrap()
+    }));
+    assert_eq!(fleet.network.send_to_host(client, 2), Ok(()));
+    let (mut streams, mut frames) = ([Vec::new(), Vec::new()], Vec::new());
+    (receiver.try_iter()).for_each(|(index, bytes)| streams[index].extend(bytes));
+    for mut rest in streams.iter().map(Vec::as_slice) {
+        while let Some(length) = record::read_length(rest).filter(|_| !is_sealed_record(rest)) {
+            frames.push(rest[record::HEADER_BYTES..length - record::CHECKSUM_BYTES].to_vec());
+            rest = &rest[length..];
+        }
+    }
+    frames
+}
+
+#[test]
+fn no_sequence_of_records_without_a_mac_opens_a_path() {
+    // Offers with and without credentials, both hellos, `Bind`, a message, TLS flights and a `Reject`.
+    let mut frames = [None, Some(Mode::Required)].map(capture_frames).concat();
+    frames.push(vec![REJECT_FRAME, SUPERSEDED]);
+    for seed in 0..300 {
+        let (frames, mut random) = (frames.clone(), fastrand::Rng::with_seed(seed));
+        // The forgery replaces everything from the first write, from the second, or from the sealed hello.
+        let (step, mut is_forging) = (random.usize(..3), false);
+        assert_no_path(random.usize(..2), move |position, bytes| {
+            let has_hello = (0..bytes.len()).any(|start| is_sealed_record(&bytes[start..]));
+            is_forging |= has_hello || [true, position > 0, false][step];
+            if is_forging {
+                bytes.clear();
+                for _ in 0..random.usize(1..5) {
+                    let mut frame = random.choice(&frames).unwrap().clone();
+                    if let Some(byte) = frame.get_mut(random.usize(..100)) {
+                        *byte = random.u8(..);
+                    }
+                    bytes.extend(build_record(&frame, position + bytes.len()));
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_rollout_and_a_rollback_fail_no_message() {
+    let (mut fleet, names) = (Fleet::new(), [(SEARCH, 1), (INDEX, 2)]);
+    let mut pair = names.map(|(name, host)| fleet.start(name, host, None));
+    let (permissive, required) = (Some(Mode::Permissive), Some(Mode::Required));
+    let mut modes = [None; 2];
+    for mode in [permissive, required, permissive, None] {
+        for (side, (name, host)) in names.into_iter().enumerate() {
+            let now = fleet.network.now;
+            (fleet.network.processes[pair[side]].engine).shut_down(now, now + SECOND);
+            fleet.network.run_for(100 * MILLISECOND);
+            fleet.network.kill_process(pair[side]);
+            let (other, destination) = (pair[1 - side], get_address(host).into());
+            let tag = fleet.network.start_send(other, destination, 5 * SECOND);
+            (pair[side], modes[side]) = (fleet.start(name, host, mode), mode);
+            assert_eq!(fleet.network.wait_for_outcome(other, tag.unwrap()), Ok(()));
+            assert_eq!(fleet.network.send_to_host(pair[side], 3 - host), Ok(()));
+            let expected = (!modes.contains(&None)).then_some(name);
+            assert_eq!(fleet.list_senders(other).last(), Some(&expected));
+        }
     }
 }
 
