@@ -17,6 +17,10 @@ use crate::{Endpoint, Failure, Receipt, read_clock};
 /// How long a call waits for a replica after all have failed. A restart takes about 300 ms and a dial.
 const PROBE_TIMEOUT_NS: Nanos = 2_000_000_000;
 
+/// A refusal puts no load on a server, so a call's first attempts need no budget to follow one. Otherwise a short
+/// outage of the caller would use up the retries of the next 10 s. The limit bounds the work of a call to a large set.
+const MAX_UNBUDGETED_ATTEMPT_COUNT: usize = 16;
+
 const REFUSAL: Failure = Failure {
     reason: FailureReason::Unreachable,
     delivery: Delivery::No,
@@ -114,7 +118,7 @@ impl ReplicaSet {
         if self.is_idempotent {
             hedge_budget.deposit();
         }
-        // The budget of the next attempt, which the first does not need.
+        // The budget of the next attempt, if it needs one.
         let mut budget: Option<&TpsBudget> = None;
         let mut may_start = true;
         loop {
@@ -126,7 +130,8 @@ impl ReplicaSet {
                     &history.tried_addresses,
                     self.is_idempotent,
                     || {
-                        may_start = budget.is_none_or(|budget| now < deadline && budget.withdraw());
+                        may_start = (now < deadline || (error.is_none() && attempts.is_empty()))
+                            && budget.is_none_or(Budget::withdraw);
                         may_start
                     },
                 )
@@ -157,7 +162,9 @@ impl ReplicaSet {
                     if failure == REFUSAL {
                         history.add_refusal(address);
                     }
-                    (may_start, budget) = (self.may_repeat(failure), Some(retry_budget));
+                    let needs_budget = failure != REFUSAL
+                        || history.tried_addresses.len() >= MAX_UNBUDGETED_ATTEMPT_COUNT;
+                    (may_start, budget) = (self.may_repeat(failure), needs_budget.then_some(retry_budget));
                     error = (error.into_iter().chain([latest])).max_by_key(rank_delivery);
                 }
                 Either::Right(_) => (may_start, budget) = (true, Some(hedge_budget)),

@@ -18,6 +18,10 @@ const REFUSAL: Failure = Failure {
     reason: FailureReason::Unreachable,
     delivery: Delivery::No,
 };
+const OVERLOAD: Failure = Failure {
+    reason: FailureReason::Backpressure,
+    delivery: Delivery::No,
+};
 const REPLY_FAILURE: Failure = Failure {
     reason: FailureReason::ReplyFailed,
     delivery: Delivery::Yes,
@@ -145,14 +149,32 @@ fn retries_stay_within_their_budget() {
     for _ in 0..CALL_COUNT {
         let attempts = fixture.replicas.run_attempts(|_, _| {
             attempt_count += 1;
-            std::future::ready(Err::<(), _>(REFUSAL))
+            std::future::ready(Err::<(), _>(OVERLOAD))
         });
-        assert_eq!(block_on(attempts), Err(REFUSAL));
+        assert_eq!(block_on(attempts), Err(OVERLOAD));
     }
     assert!(
         (CALL_COUNT * 11 / 10..CALL_COUNT * 3 / 2).contains(&attempt_count),
         "{attempt_count}"
     );
+}
+
+#[test]
+fn outage_of_all_replicas_leaves_the_retry_budget_for_later_calls() {
+    let replicas = Fixture::new().replicas.with_fail_fast();
+    let count_attempts = |failure| {
+        let mut attempt_count = 0;
+        let attempts = replicas.run_attempts(|_, _| {
+            attempt_count += 1;
+            std::future::ready(Err::<(), _>(failure))
+        });
+        assert_eq!(block_on(attempts), Err(failure));
+        attempt_count
+    };
+    for index in 0..1000 {
+        assert!(count_attempts(REFUSAL) >= 3, "call {index}");
+    }
+    assert_eq!(count_attempts(OVERLOAD), 3);
 }
 
 #[test]
