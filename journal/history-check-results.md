@@ -11,7 +11,7 @@ three cores each (one on two), beside the fault simulator and a CI run at lower 
 | --- | --- |
 | 77.1 million sends and 7,169 faults, with no loss, duplicate, corruption, stale delivery or false outcome | All 39 |
 | No report of any rule, and no known issue | 37 |
-| 17 and 10 calls failed although a live replica was untried. The retry budget is the probable cause; it was not traced | `replicas`, in both modes |
+| 17 and 10 calls failed although a live replica was untried. Refusals [had used up the retry budget](replica-set.md#tonic-and-the-proxy), which is fixed | `replicas`, in both modes |
 
 Ten of those runs are repetitions with the same seed, and each was clean. Four first attempts had ended without a check, when a SIGHUP from
 outside the test ended their processes. The other six ran on cores that other work was also using:

@@ -7,7 +7,6 @@ The [known issues](../docs/known-issues.md) list the open bugs with their tests.
 | Remainder | Evidence |
 | --- | --- |
 | A pair fell back at the end of an outage of 11 s, with the cause "connections from the dial ports get no answer", and then recovered | Once, in the [history check](../docs/guarantees.md#results); not traced |
-| A few calls through a `ReplicaSet` fail while a live replica is untried | 27 in two runs of the [history check](history-check-results.md); probably the retry budget |
 | `test_block_of_a_full_mesh[after_a_pause]` took 1.27 s to fall back | Both cases, once, at a low priority on saturated cores; 0.2 s on idle ones |
 | A client's successor that binds during its daemon's drain holds that drain for 5.3 to 5.6 s | A model-run test; not traced |
 | Three checker tests [still need a core within milliseconds](bugs/intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |

@@ -19,7 +19,7 @@ use crate::{MICROSECOND, Nanos};
 /// Keeps arithmetic on a peer's clock within 63 bits.
 const MAX_CLOCK_US: u64 = (1 << 62) / MICROSECOND;
 /// The upper offset follows only greater changes, each of which costs a scan of the session's replies.
-const MAX_OFFSET_ERROR_NS: Nanos = REPLY_GRACE_NS / 4;
+const MAX_OFFSET_ERROR_NS: i64 = REPLY_GRACE_NS as i64 / 4;
 
 #[inline(always)]
 fn convert_to_nanos(clock_us: u64) -> i64 {
@@ -64,10 +64,11 @@ pub struct Lease {
     /// An offset that is not too low, for times that must not come early. `clock_offset_ns` starts at the
     /// lower bound of its first echo, which can be a whole round trip too low.
     upper_offset_ns: Option<i64>,
-    /// When the last echo, or the token that first gave the offset, arrived.
-    sampled_at: Nanos,
-    /// The upper bound that the path's first token gives. It counts if the first echo is more delayed.
-    first_upper_offset_ns: Option<i64>,
+    /// The peer's clock in the newest reading that has bounded `upper_offset_ns`.
+    sampled_clock_us: u64,
+    /// The peer's clock in the newest token or echo, and the time of its pass, until a later time is known. A driver
+    /// reads the clock before the packets, so after a pause the time of the pass precedes the arrival.
+    untimed_reading: Option<(u64, Nanos)>,
     /// The peer's clock in its last two echoes, the earlier first.
     echo_clocks_us: [u64; 2],
     /// Before this offset plus `subtract_drift(time)`, the peer's clock has certainly not reached `time`.
@@ -94,7 +95,7 @@ impl Lease {
             shared: self.shared.take(),
             clock_offset_ns: self.clock_offset_ns,
             upper_offset_ns: self.upper_offset_ns,
-            sampled_at: self.sampled_at,
+            sampled_clock_us: self.sampled_clock_us,
             adds_holding_time: self.adds_holding_time,
             ..Self::default()
         };
@@ -104,7 +105,7 @@ impl Lease {
     pub fn forget_peer_clock(&mut self) {
         self.proven_offset_ns = None;
         self.clock_offset_ns = None;
-        (self.upper_offset_ns, self.first_upper_offset_ns) = (None, None);
+        (self.upper_offset_ns, self.untimed_reading, self.sampled_clock_us) = (None, None, 0);
     }
 
     /// `has_default_name` refers to this endpoint.
@@ -129,10 +130,13 @@ impl Lease {
     }
 
     /// Like `convert_peer_time`, but the peer's clock has reached `peer_clock_us` at the result. That is late by
-    /// the least delay of an echo from the peer.
+    /// the least delay of a reading of that clock.
     #[inline(always)]
     pub fn compute_latest_time(&self, peer_clock_us: u64) -> Option<Nanos> {
-        let offset_ns = self.upper_offset_ns.or(self.clock_offset_ns)?;
+        let get_first_offset = || {
+            (self.untimed_reading).map(|(clock_us, time)| time as i64 - convert_to_nanos(clock_us))
+        };
+        let offset_ns = (self.upper_offset_ns.or_else(get_first_offset)).max(self.clock_offset_ns)?;
         let time = convert_to_nanos(peer_clock_us).saturating_add(offset_ns);
         Some(time.max(0) as Nanos)
     }
@@ -161,9 +165,24 @@ impl Lease {
         self.timed_token.map_or(0, |token| token.compute_echo(now))
     }
 
-    /// Starts a new token's holding time, if `now` is a later clock reading than that of its arrival.
+    /// Takes `now` as a bound on the arrival of the tokens and echoes of earlier passes. Returns whether
+    /// `compute_latest_time` has changed.
     #[inline(always)]
-    pub fn start_holding_time(&mut self, now: Nanos) {
+    pub fn time_arrivals(&mut self, now: Nanos) -> bool {
+        let reading = self.untimed_reading.take_if(|reading| now > reading.1);
+        reading.is_some_and(|(peer_clock_us, _)| {
+            self.start_holding_time(now);
+            self.lower_upper_offset(now, peer_clock_us)
+        })
+    }
+
+    fn add_untimed_reading(&mut self, now: Nanos, peer_clock_us: u64) {
+        let newest_us = self.untimed_reading.map_or(0, |reading| reading.0);
+        self.untimed_reading = Some((newest_us.max(peer_clock_us), now));
+    }
+
+    /// Starts a new token's holding time, if `now` is a later clock reading than that of its arrival.
+    fn start_holding_time(&mut self, now: Nanos) {
         if let Some(token) = &mut self.peer_token
             && !token.is_time_valid
             && now > token.held_since
@@ -171,7 +190,6 @@ impl Lease {
             token.held_since = now;
             token.is_time_valid = true;
             self.timed_token = Some(*token);
-            (self.first_upper_offset_ns).get_or_insert(now as i64 - convert_to_nanos(token.value));
         }
     }
 
@@ -185,6 +203,7 @@ impl Lease {
     /// clock reading may precede the token's arrival.
     pub fn discard_new_token(&mut self) {
         self.peer_token.take_if(|token| !token.is_time_valid);
+        self.untimed_reading = None;
     }
 
     /// Returns whether the peer's lease on this endpoint may end soon.
@@ -267,6 +286,7 @@ impl Lease {
     /// Returns the echo to send at once, if the token is urgent.
     pub fn handle_token(&mut self, now: Nanos, value: u64, urgent: bool) -> Option<Frame<'static>> {
         self.start_holding_time(now);
+        self.add_untimed_reading(now, value);
         if let Some(earliest) = self.handshake_at.take() {
             self.prove_offset(value, earliest as i64);
         }
@@ -274,12 +294,8 @@ impl Lease {
         if self.clock_offset_ns.is_some()
             || now + LEASE_NS < self.valid_until + MAX_FIRST_TOKEN_DELAY_NS
         {
-            let is_first = self.clock_offset_ns.is_none();
             self.clock_offset_ns.get_or_insert(i64::MAX);
             self.bound_offset(value, 0, now);
-            if is_first {
-                (self.upper_offset_ns, self.sampled_at) = (self.clock_offset_ns, now);
-            }
             self.update_uncertainty(now, value);
         }
         if self
@@ -301,20 +317,32 @@ impl Lease {
         })
     }
 
-    /// Records that the peer's clock had shown `peer_clock_us` by `now`, and returns whether `compute_latest_time`
-    /// has changed. Only an echo counts, because a token does not show that `now` was read before a pause.
-    fn update_upper_offset(&mut self, now: Nanos, peer_clock_us: u64) -> bool {
-        let sample_ns = now as i64 - convert_to_nanos(peer_clock_us);
-        // `uncertainty_ns` alone takes the whole delay of a path's first two echoes for drift.
-        let elapsed_ns = now.saturating_sub(std::mem::replace(&mut self.sampled_at, now));
-        let drift_ns = (self.uncertainty_ns).min(2 * (elapsed_ns / CLOCK_RATE_DIVISOR));
-        let least_ns = self.clock_offset_ns.unwrap_or(sample_ns) + drift_ns as i64;
-        let offset_ns = (self.upper_offset_ns.or(self.first_upper_offset_ns))
-            .unwrap_or(sample_ns)
-            .max(least_ns)
-            .min(sample_ns);
+    /// Records that the peer's clock had shown `peer_clock_us` by `received_by`, which was read after the arrival.
+    /// Returns whether `compute_latest_time` has changed.
+    #[cold]
+    fn lower_upper_offset(&mut self, received_by: Nanos, peer_clock_us: u64) -> bool {
+        let offset_ns = received_by as i64 - convert_to_nanos(peer_clock_us);
         let has_changed = (self.upper_offset_ns)
-            .is_none_or(|previous_ns| previous_ns.abs_diff(offset_ns) > MAX_OFFSET_ERROR_NS);
+            .is_none_or(|upper_ns| upper_ns.saturating_sub(offset_ns) > MAX_OFFSET_ERROR_NS);
+        if has_changed {
+            self.upper_offset_ns = Some(offset_ns);
+            self.sampled_clock_us = self.sampled_clock_us.max(peer_clock_us);
+        }
+        has_changed
+    }
+
+    /// Allows for the drift before an echo, and returns whether `compute_latest_time` has changed.
+    fn raise_upper_offset(&mut self, now: Nanos, peer_clock_us: u64) -> bool {
+        // The peer's clock measures the interval, because an echo's wait at this host is no time for drift.
+        let elapsed_us = peer_clock_us.saturating_sub(self.sampled_clock_us);
+        self.sampled_clock_us += elapsed_us;
+        let drift_ns = 2 * (convert_to_nanos(elapsed_us) as Nanos / CLOCK_RATE_DIVISOR);
+        let (Some(upper_ns), Some(estimate_ns)) = (self.upper_offset_ns, self.clock_offset_ns) else {
+            return false;
+        };
+        let offset_ns = (estimate_ns.saturating_add(drift_ns.min(self.uncertainty_ns) as i64))
+            .min(now as i64 - convert_to_nanos(peer_clock_us));
+        let has_changed = offset_ns.saturating_sub(upper_ns) > MAX_OFFSET_ERROR_NS;
         if has_changed {
             self.upper_offset_ns = Some(offset_ns);
         }
@@ -323,6 +351,7 @@ impl Lease {
 
     /// Applies the clock readings of an echo, and returns whether `compute_latest_time` has changed.
     pub fn update_offsets(&mut self, now: Nanos, earliest_us: u64, peer_clock_us: u64) -> bool {
+        self.add_untimed_reading(now, peer_clock_us);
         let earliest = convert_to_nanos(earliest_us);
         if (1..=now as i64).contains(&earliest) {
             self.bound_offset(peer_clock_us, earliest, now);
@@ -342,7 +371,7 @@ impl Lease {
                     peer_time: convert_to_nanos(peer_clock_us) as Nanos,
                 });
             }
-            return self.update_upper_offset(now, peer_clock_us);
+            return self.raise_upper_offset(now, peer_clock_us);
         }
         false
     }
@@ -367,6 +396,12 @@ impl Lease {
 mod tests {
     use super::*;
     use crate::{MILLISECOND, SECOND};
+
+    /// Returns whether the echo, or the clock reading that follows it at `time_ms`, has changed the latest time.
+    fn receive_echo(lease: &mut Lease, time_ms: u64, earliest_ms: u64, peer_clock_ms: u64) -> bool {
+        let now = time_ms * MILLISECOND;
+        lease.update_offsets(now - 1, earliest_ms * 1000 - 1, peer_clock_ms * 1000) | lease.time_arrivals(now)
+    }
 
     #[test]
     fn an_echo_renews_the_lease_from_the_echoed_time() {
@@ -438,11 +473,29 @@ mod tests {
     fn latest_time_is_never_early_and_follows_the_fastest_echo() {
         let mut lease = Lease::default();
         // The peer's clock is 9 s behind. The token takes 200 ms to reach it, and the echo 100 ms to return.
-        assert!(lease.update_offsets(10 * SECOND + 300 * MILLISECOND, 10_000_000, 1_200_000));
-        assert_eq!(lease.convert_peer_time(3_200_000), Some(12 * SECOND));
+        assert!(receive_echo(&mut lease, 10_300, 10_000, 1_200));
+        assert_eq!(lease.convert_peer_time(3_200_001), Some(12 * SECOND));
         let latest_time = lease.compute_latest_time(3_000_000);
         assert_eq!(latest_time, Some(12 * SECOND + 100 * MILLISECOND));
-        assert!(lease.update_offsets(10 * SECOND + 500 * MILLISECOND, 10_300_000, 1_500_000));
+        assert!(receive_echo(&mut lease, 10_500, 10_300, 1_500));
+        assert_eq!(lease.compute_latest_time(3_000_000), Some(12 * SECOND));
+    }
+
+    #[test]
+    fn pause_between_the_clock_reading_and_an_echo_does_not_advance_the_latest_time() {
+        let mut lease = Lease::default();
+        receive_echo(&mut lease, 10_000, 10_000, 1_000);
+        // The pass began at 10.1 s, and after a pause of 40 ms read an echo that was sent at 10.14 s.
+        lease.update_offsets(10_100 * MILLISECOND, 10_050_000, 1_140_000);
+        lease.time_arrivals(10_140 * MILLISECOND);
+        assert_eq!(lease.compute_latest_time(3_000_000), Some(12 * SECOND));
+    }
+
+    #[test]
+    fn echo_that_waited_through_a_pause_does_not_postpone_the_latest_time() {
+        let mut lease = Lease::default();
+        receive_echo(&mut lease, 10_000, 10_000, 1_000);
+        receive_echo(&mut lease, 12_000, 10_030, 1_030);
         assert_eq!(lease.compute_latest_time(3_000_000), Some(12 * SECOND));
     }
 
