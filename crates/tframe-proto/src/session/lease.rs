@@ -105,7 +105,11 @@ impl Lease {
     pub fn forget_peer_clock(&mut self) {
         self.proven_offset_ns = None;
         self.clock_offset_ns = None;
-        (self.upper_offset_ns, self.untimed_reading, self.sampled_clock_us) = (None, None, 0);
+        (
+            self.upper_offset_ns,
+            self.untimed_reading,
+            self.sampled_clock_us,
+        ) = (None, None, 0);
     }
 
     /// `has_default_name` refers to this endpoint.
@@ -136,7 +140,8 @@ impl Lease {
         let get_first_offset = || {
             (self.untimed_reading).map(|(clock_us, time)| time as i64 - convert_to_nanos(clock_us))
         };
-        let offset_ns = (self.upper_offset_ns.or_else(get_first_offset)).max(self.clock_offset_ns)?;
+        let offset_ns =
+            (self.upper_offset_ns.or_else(get_first_offset)).max(self.clock_offset_ns)?;
         let time = convert_to_nanos(peer_clock_us).saturating_add(offset_ns);
         Some(time.max(0) as Nanos)
     }
@@ -337,7 +342,8 @@ impl Lease {
         let elapsed_us = peer_clock_us.saturating_sub(self.sampled_clock_us);
         self.sampled_clock_us += elapsed_us;
         let drift_ns = 2 * (convert_to_nanos(elapsed_us) as Nanos / CLOCK_RATE_DIVISOR);
-        let (Some(upper_ns), Some(estimate_ns)) = (self.upper_offset_ns, self.clock_offset_ns) else {
+        let (Some(upper_ns), Some(estimate_ns)) = (self.upper_offset_ns, self.clock_offset_ns)
+        else {
             return false;
         };
         let offset_ns = (estimate_ns.saturating_add(drift_ns.min(self.uncertainty_ns) as i64))
@@ -400,7 +406,8 @@ mod tests {
     /// Returns whether the echo, or the clock reading that follows it at `time_ms`, has changed the latest time.
     fn receive_echo(lease: &mut Lease, time_ms: u64, earliest_ms: u64, peer_clock_ms: u64) -> bool {
         let now = time_ms * MILLISECOND;
-        lease.update_offsets(now - 1, earliest_ms * 1000 - 1, peer_clock_ms * 1000) | lease.time_arrivals(now)
+        lease.update_offsets(now - 1, earliest_ms * 1000 - 1, peer_clock_ms * 1000)
+            | lease.time_arrivals(now)
     }
 
     #[test]

@@ -252,7 +252,6 @@ fn drain_ends_while_prompt_peers_redial() {
 
 /// See `journal/bugs/redialling-peers-hold-drain.md`.
 #[test]
-#[should_panic(expected = "refused dials hold a drain that has no open message")]
 fn drain_ends_while_periodically_polled_peers_redial() {
     check_drain_with_redialling_peers(|peer| (20 + peer as u64) * STEPS_PER_MILLISECOND);
 }
@@ -304,7 +303,6 @@ fn handler_of_a_call_delivered_before_a_shared_drain_reaches_a_third_client() {
 
 /// See `journal/bugs/early-local-call-stalls-drain.md`.
 #[test]
-#[should_panic(expected = "the backend has closed while a call between two other clients is open")]
 fn handler_of_a_call_dialled_during_a_shared_drain_reaches_a_third_client() {
     check_nested_call_in_shared_drain(0);
 }

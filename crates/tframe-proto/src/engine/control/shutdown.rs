@@ -228,11 +228,12 @@ impl Engine {
         for subflow in self.data.subflows.iter() {
             if subflow.session.get_path().is_some() || subflow.needs_path(now, true) {
                 has_sessions = true;
-                has_senders |= match subflow.session.get_path() {
-                    Some(_) => !subflow.session.is_peer_drained(),
-                    // The dial may be for an engine that is kept open only until `has_drained_peers`.
-                    None => subflow.is_interrupted || subflow.session.has_unresolved_messages(),
-                };
+                // An own message or call may depend on an engine that is kept open only until `has_drained_peers`.
+                has_senders |= subflow.session.has_unresolved_messages()
+                    || match subflow.session.get_path() {
+                        Some(_) => !subflow.session.is_peer_drained(),
+                        None => subflow.is_interrupted,
+                    };
                 incarnations.extend(subflow.identity.as_ref().map(|peer| peer.incarnation));
             }
         }

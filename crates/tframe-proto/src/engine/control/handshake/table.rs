@@ -154,11 +154,14 @@ impl HandshakeTable {
             .any(|(_, entry)| matches!(entry, Entry::Opening(opening) if opening.dial.is_none()))
     }
 
-    /// Returns whether a path may still carry messages or has a close to finish.
+    /// Returns whether a path may still carry messages or has a close to finish. A refused hello counts
+    /// only until its rejection is written, because redialling peers would never leave a moment without one.
     pub fn has_unfinished(&self) -> bool {
         self.iter().any(|(_, entry)| match entry {
             Entry::Opening(opening) => opening.handshake.may_carry_messages(),
-            Entry::Closing(_) => true,
+            Entry::Closing(closing) => {
+                closing.get_path().is_bound() || closing.get_path().has_control()
+            }
         })
     }
 }
