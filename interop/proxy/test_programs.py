@@ -20,7 +20,6 @@ def test_grpcio_client_reaches_a_rust_server_through_one_proxy(testbed: Testbed,
     assert proxy.read_metrics()['tframe_framed_sessions{engine="0"}'] == 1
 
 
-@pytest.mark.xfail(raises=grpc.RpcError, strict=True, reason="h2 refuses a percent-encoded path as authority")
 def test_grpcio_client_uses_a_unix_socket_with_its_default_authority(
     testbed: Testbed, tmp_path: Path
 ) -> None:

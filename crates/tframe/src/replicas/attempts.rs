@@ -164,7 +164,10 @@ impl ReplicaSet {
                     }
                     let needs_budget = failure != REFUSAL
                         || history.tried_addresses.len() >= MAX_UNBUDGETED_ATTEMPT_COUNT;
-                    (may_start, budget) = (self.may_repeat(failure), needs_budget.then_some(retry_budget));
+                    (may_start, budget) = (
+                        self.may_repeat(failure),
+                        needs_budget.then_some(retry_budget),
+                    );
                     error = (error.into_iter().chain([latest])).max_by_key(rank_delivery);
                 }
                 Either::Right(_) => (may_start, budget) = (true, Some(hedge_budget)),

@@ -18,6 +18,7 @@ use tonic::body::Body;
 use tower::Service;
 
 use super::address::{Address, Socket};
+use super::authority::AuthorityFilter;
 use super::metrics::RpcCounters;
 use super::prefetch::prefetch_body;
 use super::relay::{self, relay_rpc};
@@ -66,7 +67,9 @@ impl Listener {
                 socket.set_nodelay(true)?;
                 Ok(Box::new(socket))
             }
-            Self::Unix(listener, _) => Ok(Box::new(listener.accept().await?.0)),
+            Self::Unix(listener, _) => {
+                Ok(Box::new(AuthorityFilter::new(listener.accept().await?.0)))
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! `tframe proxy`: carries the gRPC of unchanged programs over tframe, without parsing their messages.
 
 mod address;
+mod authority;
 mod backend;
 mod listener;
 mod metrics;
