@@ -198,10 +198,10 @@ impl Lease {
         }
     }
 
-    /// Returns whether `start_holding_time` has work.
+    /// Returns whether `time_arrivals` has work.
     #[inline]
-    pub fn has_new_token(&self) -> bool {
-        self.peer_token.is_some_and(|token| !token.is_time_valid)
+    pub fn has_untimed_reading(&self) -> bool {
+        self.untimed_reading.is_some()
     }
 
     /// Drops a token whose holding time has not started, before the session moves to an engine whose

@@ -38,7 +38,7 @@ impl Session {
             && self.segmented.is_empty()
             && self.path.as_ref().is_some_and(Path::is_steady)
             && self.outbox.is_steady()
-            && !self.lease.has_new_token()
+            && !self.lease.has_untimed_reading()
             && !self.is_resync_due()
             && !self.announcements.has_deferred()
             && !self.is_peer_closing()
