@@ -155,7 +155,7 @@ pub fn check_sealed(input: &[u8]) -> bool {
             sealed::seal_flow_record(sealer, position, AckPolicy::Delayed, &mut stored, &mut unit);
         }
         1 => sealed::seal_stream_record(sealer, position, &mut unit, write_record),
-        _ => unit = create_run(position).seal(sealer, 0, data, Vec::new()),
+        _ => _ = create_run(position).seal(sealer, 0, data, &mut unit),
     }
     let mut open_unit = |position, bytes: &[u8]| {
         let (opener, mut buffer) = (&mut receiver.opener, vec![0; bytes.len()]);

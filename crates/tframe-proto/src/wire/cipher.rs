@@ -147,8 +147,8 @@ impl Ciphers {
 /// One generation's key.
 struct Key {
     aead: tframe_aead::Key,
-    /// In the low 96 bits.
-    iv: Zeroizing<u128>,
+    /// Its first 8 bytes and its last 4, little-endian.
+    iv: Zeroizing<(u64, u32)>,
     observer: Option<Box<KeyObserver>>,
 }
 
@@ -179,21 +179,25 @@ impl Key {
         let (key, rest) = output.split_at(MAX_KEY_BYTES);
         let (iv, next_secret) = rest.split_at(NONCE_BYTES);
         secret.copy_from_slice(next_secret);
+        let iv = (iv.iter()).rfold(0, |value, &byte| value << 8 | u128::from(byte));
         let key = match settings.suite {
             CipherSuite::Aes128Gcm => &key[..16],
             CipherSuite::Aes256Gcm => key,
         };
         Self {
             aead: tframe_aead::Key::new(key),
-            iv: Zeroizing::new((iv.iter()).fold(0, |value, &byte| value << 8 | u128::from(byte))),
+            iv: Zeroizing::new((iv as u64, (iv >> 64) as u32)),
             observer: (settings.observer.clone())
                 .map(|observer| Box::new((observer, compute_hash(key)))),
         }
     }
 
+    /// It is stored in the two words in which it is loaded. A load across two stores would wait for all earlier ones.
     #[inline(always)]
     fn build_nonce(&self, position: u64) -> [u8; NONCE_BYTES] {
-        let [_, _, _, _, nonce @ ..] = (*self.iv ^ u128::from(position)).to_be_bytes();
+        let (mut nonce, position) = ([0; NONCE_BYTES], position.swap_bytes());
+        nonce[..8].copy_from_slice(&(self.iv.0 ^ position << 32).to_le_bytes());
+        nonce[8..].copy_from_slice(&(self.iv.1 ^ (position >> 32) as u32).to_le_bytes());
         nonce
     }
 
@@ -281,7 +285,7 @@ impl KeySchedule {
 }
 
 /// Encrypts one direction. Two plaintexts under one nonce would disclose the authentication key, so
-/// every build checks that this cannot happen, and panics before the second ciphertext is sent.
+/// every build checks that this cannot happen, before the second ciphertext is sent.
 pub struct Sealer {
     keys: KeySchedule,
     /// No unit has been sealed at this position or above.
@@ -308,20 +312,23 @@ impl Sealer {
             .seal_in_place(position, aad, data)
     }
 
-    /// Like `seal`, for a retransmission of the unit that had `mac`.
+    /// Like `seal`, for a retransmission of the unit that had `mac`. Returns whether it is unchanged.
+    /// Otherwise `output` must not be sent.
+    #[must_use]
     pub fn seal_again(
         &mut self,
         position: u64,
         aad: &[u8],
         (plaintext, mac): (&[u8], &Mac),
         output: &mut Vec<u8>,
-    ) {
-        assert!(
-            self.get_key(position)
-                .seal(position, aad, plaintext, output)
-                == *mac,
-            "the record at position {position} has changed since it was sent"
-        );
+    ) -> bool {
+        (self.get_key(position)).seal(position, aad, plaintext, output) == *mac
+    }
+
+    /// Returns whether a unit has been sealed with a later key than the oldest.
+    #[inline(always)]
+    pub fn has_old_key(&self) -> bool {
+        self.unused_position > self.keys.positions.end
     }
 
     /// Returns the key for a new unit at `position`.

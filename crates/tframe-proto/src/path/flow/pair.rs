@@ -248,7 +248,6 @@ impl FlowPair {
                             0;
                             count * (SEGMENT_BYTES - flow.get_tagged_overhead())
                         ]),
-                        records.get_pool(),
                         writer,
                     );
                     *unsent_count -= count;

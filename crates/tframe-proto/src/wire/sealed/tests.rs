@@ -77,7 +77,7 @@ fn each_unit_has_its_known_bytes() {
             }
             _ => {
                 let run = create_run(7, position);
-                bytes = run.seal(&mut flow.sealer, 768, PLAINTEXT, Vec::new());
+                run.seal(&mut flow.sealer, 768, PLAINTEXT, &mut bytes);
                 open_segments(&mut peer_flow.opener, run, 768, &bytes).map(|result| result.1)
             }
         };
@@ -93,7 +93,8 @@ fn each_segment_of_a_burst_opens_alone_and_only_with_its_own_message_and_offset(
     let data = Vec::from_iter((0..3 * DATA_BYTES + 1).map(|index| index as u8));
     // The third segment is the first of generation 1.
     let first_position = (1 << 32) - 500;
-    let burst = create_run(7, first_position).seal(&mut sender.sealer, 0, &data, Vec::new());
+    let mut burst = Vec::new();
+    create_run(7, first_position).seal(&mut sender.sealer, 0, &data, &mut burst);
     for (index, segment) in burst.chunks(SEGMENT_BYTES).enumerate().rev() {
         let position = first_position + (index * SEGMENT_BYTES) as u64;
         let offset = index * DATA_BYTES;
@@ -133,4 +134,26 @@ fn a_changed_record_is_not_retransmitted() {
     assert_eq!(first, second);
     stored[HEADER_BYTES] ^= 1;
     repeat_flow_record(&mut flow.sealer, 9, &stored, &mut second);
+}
+
+#[test]
+fn any_range_of_a_burst_is_repeated_identically_unless_its_data_has_changed() {
+    let [_, mut flow] = create_ciphers(CipherSuite::Aes128Gcm, true);
+    let (run, mut burst) = (create_run(7, (1 << 32) - 500), Vec::new());
+    let mut data = Vec::from_iter((0..3 * DATA_BYTES + 1).map(|index| index as u8));
+    let macs = run.seal(&mut flow.sealer, 768, &data, &mut burst);
+    data[2 * DATA_BYTES] ^= 1;
+    let bounds = [0, 1, 399, 400, 401, 800, 801, 1199, 1200, 1201, burst.len()];
+    for (start, end) in bounds
+        .iter()
+        .flat_map(|&start| bounds.map(|end| (start, end)))
+    {
+        if start < end {
+            let positions = run.position + start as u64..run.position + end as u64;
+            let (source, mut output) = ((768, &data[..], &macs[..]), Vec::new());
+            let expected = (end <= 800 || start >= 1200).then_some(&burst[start..end]);
+            let bytes = run.repeat(&mut flow.sealer, source, positions, &mut output);
+            assert_eq!(bytes, expected, "{start}..{end}");
+        }
+    }
 }
