@@ -32,5 +32,4 @@ The [known issues](../docs/known-issues.md) list the open bugs with their tests.
 
 | Commits | Change | Why it is not applied |
 | --- | --- | --- |
-| dd5ce1c to cf8ec4c | Eleven reserved dial ports, and up to 64 on demand. Their `journal/dial-ports.md` has the cost of a port per flow: 0.2 to 1.3 ms per filter change and engine | The goodput of 90 senders is 0.734 against a bound of 0.738, and a drain test fails. It also loosens one test's bound from 700 to 950 ms |
 | 108d4d8 | Arbitration of the NIC between engines | The simulated short p99 falls from 30.8 to 26.0 µs, but four of six runs on the rig collapsed |

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, Load, by_address
 from tframe_checker.network import DESTINATION_NAT_HOOK, FRAMED, HOST_INTERFACE, PORT, SYN_ONLY
@@ -31,6 +31,12 @@ def require_no_fallback(lab: Lab) -> None:
     require_promise(not tcp_count, f"{tcp_count} messages were confirmed on kernel TCP")
 
 
+def list_dial_ports(process: PipeProcess) -> set[str]:
+    """Returns the listening ports of the host of `process`, other than the bound one."""
+    sockets = process.host.namespace.run_command("ss --no-header --tcp --numeric --listening")
+    return {line.split()[3].rpartition(":")[2] for line in sockets.splitlines()} - {str(PORT)}
+
+
 def test_framing_resumes_behind_a_balancer_that_hashes_the_source_port(lab: Lab) -> None:
     network, cluster = lab.create_network(5), lab.cluster
     backends = cluster.start_processes(network.hosts[1:])
@@ -50,8 +56,7 @@ def test_framing_resumes_behind_a_balancer_that_hashes_the_source_port(lab: Lab)
     cluster.check_promises()
 
 
-@expect_failure("framing-never-resumes-behind-hashing-balancer")
-def test_framing_resumes_if_only_the_streams_port_selects_its_backend(lab: Lab) -> None:
+def test_framing_resumes_if_no_other_reserved_port_selects_the_streams_backend(lab: Lab) -> None:
     network, cluster = lab.create_network(3), lab.cluster
     client, first, second = cluster.start_processes(network.hosts)
     to_first, to_second = (f"ip daddr 10.88.100.1 dnat to {each.host.address}" for each in (first, second))
@@ -61,9 +66,11 @@ def test_framing_resumes_if_only_the_streams_port_selects_its_backend(lab: Lab) 
     assert cluster.send_and_wait(client, service) == CONFIRMED_TCP
     sockets = client.host.namespace.run_command("ss --no-header --tcp --numeric state established")
     port = sockets.split()[2].rpartition(":")[2]
-    network.set_rules("balancer", f"tcp sport {port} {to_first}", to_second, hook=DESTINATION_NAT_HOOK)
+    other_ports = ", ".join(sorted(list_dial_ports(client) - {port}))
+    to_second = f"tcp sport {{ {other_ports} }} {to_second}"
+    network.set_rules("balancer", to_second, to_first, hook=DESTINATION_NAT_HOOK)
     # The entry of an earlier probe must not keep its port at the first backend.
-    network.set_rules("block", f"ip daddr {first.host.address} tcp sport != {port} drop")
+    network.set_rules("block", f"ip daddr {first.host.address} tcp sport {{ {other_ports} }} drop")
     require_framing(lab, [client], service, 5)
 
 
@@ -103,11 +110,39 @@ def test_restarts_cause_no_fallback_behind_a_rule_on_recent_tuples(lab: Lab) -> 
     )
     pair = lab.start_pair(network)
     server = pair.server
-    for _ in range(10):
+    for _ in range(40 if lab.is_full else 10):
         assert cluster.send_and_wait(pair.client, by_address(server)).event == "confirmed"
         assert cluster.terminate_process(server) == 0
         server = cluster.start_process(server.name, server.host)
     require_framing(lab, [pair.client], by_address(server), 3)
+
+
+@pytest.mark.parametrize("mode", ["embedded", "without_capabilities", "without_bpf", "attached"])
+def test_added_port_carries_flows_after_one_handshake_and_is_released(lab: Lab, mode: str) -> None:
+    """In each round, the firewall drops the SYNs of every port that the client has opened so far."""
+    network, cluster = lab.create_network(), lab.cluster
+    host, server = network.hosts[0], cluster.start_process("server", network.hosts[1])
+    if mode == "attached":
+        client = Daemon(lab, host).start_client("client")
+    else:
+        wrapper = ["setpriv", "--bounding-set=-bpf,-sys_admin"] * (mode == "without_bpf")
+        config = "drop_capabilities = true" * (mode != "embedded")
+        client = cluster.start_process("client", host, config=config, wrapper=wrapper)
+    blocked_ports = list_dial_ports(client)
+    reserved_count = len(blocked_ports)
+    for _ in range(3):
+        network.set_rules(
+            "ports",
+            f"{SYN_ONLY} tcp sport {{ {', '.join(blocked_ports)} }} drop",
+            "tcp flags == syn | ack counter name hits",
+        )
+        cluster.run_pipe_command(client, command="reconnect")
+        assert cluster.send_and_wait(client, by_address(server), 100_000) == CONFIRMED_FRAMED
+        assert len(list_dial_ports(client)) == reserved_count + 1
+        if len(blocked_ports) == reserved_count:
+            assert network.get_hit_count("ports") == 1
+        blocked_ports |= list_dial_ports(client)
+    require_no_fallback(lab)
 
 
 def test_downtime_causes_no_fallback_behind_a_rule_that_records_syns(lab: Lab) -> None:

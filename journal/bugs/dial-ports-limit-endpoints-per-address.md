@@ -15,3 +15,5 @@
 **Cost.** A bind opens and closes 72 more sockets on average, and at most 384. Beyond about 100 endpoints on an address, later ones can have as few as eight dial ports, as all had at aa69945.
 
 **Test.** `default_port_range_has_room_for_the_daemons_limit_of_clients` in `crates/tframe-io/tests/kernel/ports.rs`.
+
+**Since then.** An endpoint reserves [12 dial ports](../dial-ports.md), so 2,170 fit, and the optional ports are deleted.

@@ -1,4 +1,4 @@
-# Framing did not resume behind a balancer that hashes the source port (partly open)
+# Framing did not resume behind a balancer that hashes the source port
 
 - **Found by** a model-run test of middleboxes.
 - **Symptom.** 45 s after a block had ended, 7 or 8 of 8 clients of four backends were still on kernel TCP.
@@ -7,5 +7,5 @@
   Its rotation could also stop at the stream's own port. When the stream then stalled, the redial reused its 4-tuple and got no answer for 100 ms, so `test_floating_address_moves_to_another_host` missed its second in 6 of 40 runs.
 - **Fix.** After a probe has reached another backend, the next probe moves to the next free port. A redial does not move. The first 32 such probes of a stream cause no backoff.
 - **Cost.** Each of those probes leaves a closed firewall entry, 50 to 100 ms apart.
-- **Still open.** None of the 27 other ports may select the session's backend. By arithmetic, that affects 0.04% of the sessions with 4 backends, 10% with 12, and 42% with 32.
-- **Tests.** `test_framing_resumes_behind_a_balancer_that_hashes_the_source_port` in `checker/tests/test_needless_fallback.py`. `test_framing_resumes_if_only_the_streams_port_selects_its_backend` there is an expected failure.
+- **Second fix.** With 12 backends, none of the 27 other ports selected the backend of 10% of the sessions. Each such probe now uses [a new port](../dial-ports.md).
+- **Tests.** `test_framing_resumes_behind_a_balancer_that_hashes_the_source_port` and `test_framing_resumes_if_no_other_reserved_port_selects_the_streams_backend` in `checker/tests/test_needless_fallback.py`. The latter's predecessor let only the stream's own port select the backend, which no hash does, and which still prevents framing.

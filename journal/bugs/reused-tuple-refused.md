@@ -1,4 +1,4 @@
-# A rule on recent 4-tuples exhausts the dial ports (partly open)
+# A rule on recent 4-tuples exhausts the dial ports
 
 - **Found by** a model-run test of deployments.
 - **Symptom.** Behind a firewall that drops SYNs on recently used 4-tuples, a pair used kernel TCP from the server's eighth restart until the rule forgot a 4-tuple. No message failed.
@@ -8,5 +8,5 @@
   For the next 130 s, a dial after the peer's exit also waits 408 ms from the first answer to an ephemeral port, so that a restart takes one port.
 - **Rejected on paper.** Opening ports on demand needs `CAP_NET_ADMIN` and new device filters at run time.
 - **Cost.** An endpoint holds 24 more ports. Embedded it has up to 48 more descriptors; attached it has 24 more, and so has its daemon. The default ephemeral range has room for [2,350 endpoints per address](dial-ports-limit-endpoints-per-address.md) instead of 3,100.
-- **Still open.** Over 20 restarts within the rule's memory use up these ports too. Exempt the port from the rule.
-- **Tests.** `test_restarts_cause_no_fallback_behind_a_rule_on_recent_tuples` in `checker/tests/test_needless_fallback.py`, and `restarts_cause_no_fallback_behind_a_rule_that_drops_recently_used_ports` in `crates/tframe-proto/src/connection/dialer/tests.rs`. `restarts_that_outnumber_the_dial_ports_cause_no_fallback` there is an expected failure.
+- **Second fix.** Over 20 restarts used up these ports too. [Any port now carries a flow](../dial-ports.md), and the marks and waits above are deleted.
+- **Tests.** `test_restarts_cause_no_fallback_behind_a_rule_on_recent_tuples` in `checker/tests/test_needless_fallback.py` has 40 restarts in `checker/run full`. `test_added_port_carries_flows_after_one_handshake_and_is_released` blocks every port that the client has.

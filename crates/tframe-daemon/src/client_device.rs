@@ -7,13 +7,14 @@ use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Wake;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tframe::attached::Signal;
 use tframe_io::{Device, DeviceCounters, LentPacket, PacketBatch, PacketHead};
 use tframe_proto::{Nanos, Packet};
 
-use crate::devices::{SharedDevice, read_ports};
+use crate::devices::{PORT_DISPUTE_TIMEOUT, SharedDevice, read_ports};
 
 /// Packets beyond this are dropped, as from the receive ring of a stopped process.
 const MAX_QUEUE_BYTES: usize = 4 << 20;
@@ -126,7 +127,7 @@ impl ClientDevice {
         ports: Vec<u16>,
         queue: Arc<PacketQueue>,
     ) -> io::Result<Self> {
-        shared.add_routes(&ports, &queue)?;
+        shared.add_routes(&ports, &queue, PORT_DISPUTE_TIMEOUT)?;
         Ok(Self {
             shared,
             ports,
@@ -245,6 +246,14 @@ impl Device for ClientDevice {
             device.steer_flow(remote, local_port, worker_index);
             self.flush();
         }
+    }
+
+    fn update_ports(&mut self, added: u16, removed: &[u16]) -> io::Result<()> {
+        (self.shared).add_routes(&[added], &self.queue, Duration::ZERO)?;
+        self.shared.remove_routes(removed, &self.queue);
+        self.ports.retain(|port| !removed.contains(port));
+        self.ports.push(added);
+        Ok(())
     }
 
     fn get_counters(&mut self) -> DeviceCounters {

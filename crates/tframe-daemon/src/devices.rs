@@ -18,7 +18,7 @@ use crate::worker::{Task, WorkerHandle, broadcast_task};
 /// Any user can bind all of 127.0.0.0/8, and the kernel runs the filter of each device for each packet.
 const MAX_LOOPBACK_DEVICES: usize = 16;
 /// How long an attach waits for the disconnection of a client that has released one of its ports.
-const PORT_DISPUTE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const PORT_DISPUTE_TIMEOUT: Duration = Duration::from_secs(1);
 const PORT_DISPUTE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One worker's queues on a device.
@@ -104,9 +104,14 @@ impl SharedDevice {
         })
     }
 
-    /// Fails if another client holds one of `ports`, which `SO_REUSEPORT` makes possible.
-    pub(crate) fn add_routes(&self, ports: &[u16], packets: &Arc<PacketQueue>) -> io::Result<()> {
-        let deadline = Instant::now() + PORT_DISPUTE_TIMEOUT;
+    /// Fails if another client holds one of `ports` for `timeout`, which `SO_REUSEPORT` makes possible.
+    pub(crate) fn add_routes(
+        &self,
+        ports: &[u16],
+        packets: &Arc<PacketQueue>,
+        timeout: Duration,
+    ) -> io::Result<()> {
+        let deadline = Instant::now() + timeout;
         loop {
             let mut routes = self.routes.write();
             let Some((port, holder)) = ports.iter().find_map(|port| {

@@ -31,7 +31,7 @@ pub(crate) enum InterfaceFilter {
 pub(crate) struct Selector {
     /// Destination addresses.
     pub(crate) subnet: IpNet,
-    /// Destination ports. Empty selects all.
+    /// Destination ports, for the packet sockets. Empty selects all.
     pub(crate) ports: Vec<u16>,
     /// Where the packets are expected. They are accepted on other interfaces too.
     pub(crate) interfaces: Vec<Interface>,

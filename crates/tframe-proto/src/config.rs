@@ -37,7 +37,7 @@ pub struct Config {
     /// The forwarded address at which peers reach an endpoint behind NAT. It lets a peer that
     /// sends to this address use the flow that this endpoint opened.
     pub advertised_address: Option<SocketAddr>,
-    /// Source ports for outgoing flows, reserved by the driver. Empty makes the endpoint TCP-only.
+    /// Source ports for first dials, claim probes and pings, reserved by the driver. Empty makes the endpoint TCP-only.
     pub dial_ports: Vec<u16>,
     /// Whether the device reaches its peers over a link that kernel TCP does not use.
     pub has_separate_link: bool,
@@ -89,12 +89,12 @@ pub struct Config {
 
 impl Config {
     /// The length of `dial_ports` for which the dial policy is designed.
-    pub const DIAL_PORT_COUNT: usize = 32;
+    pub const DIAL_PORT_COUNT: usize = 12;
 
-    /// Returns the `dial_ports` that open connections. The last eighth is left to claim probes and pings,
+    /// Returns the `dial_ports` that open connections. The last third is left to claim probes and pings,
     /// whose half-open firewall entries would make a dial fail.
     pub(crate) fn get_connection_ports(&self) -> &[u16] {
-        &self.dial_ports[..self.dial_ports.len() - self.dial_ports.len() / 8]
+        &self.dial_ports[..self.dial_ports.len() - self.dial_ports.len() / 3]
     }
 
     /// Returns the settings of a TCP-only endpoint with one engine on a link of unknown rate.

@@ -134,6 +134,7 @@ impl MemoryNetwork {
             received: PacketList::default(),
             counters: DeviceCounters::default(),
             streams: FxHashMap::default(),
+            added_addresses: Vec::new(),
         };
         let devices: Vec<_> = queues.iter().map(create_device).collect();
         let dial_address = self
@@ -195,6 +196,7 @@ pub(crate) struct MemoryDevice {
     received: PacketList,
     counters: DeviceCounters,
     streams: FxHashMap<StreamId, MemoryStream>,
+    added_addresses: Vec<SocketAddr>,
 }
 
 impl Device for MemoryDevice {

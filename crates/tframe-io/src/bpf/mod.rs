@@ -105,16 +105,17 @@ impl<const KEY_BYTES: usize> Map<KEY_BYTES> {
     }
 }
 
-/// An array that has a value other than 0 at each port of a set. Changing it takes no system call.
+/// A bitmap of ports, as an array of 32-bit words. Changing it takes no system call.
 pub(crate) struct PortTable {
     map: Map<4>,
     values: sys::Mapping,
 }
 
 impl PortTable {
-    const LENGTH: usize = 1 << u16::BITS;
-    /// The kernel pads each value to this size.
+    const LENGTH: usize = 1 << (u16::BITS - Self::INDEX_SHIFT);
+    /// A word has the bits of 32 ports, and the kernel pads it to this size.
     const VALUE_BYTES: usize = 8;
+    const INDEX_SHIFT: u32 = 5;
 
     pub(crate) fn create() -> io::Result<Self> {
         let map = Map::create(2, Self::LENGTH as u32, FLAG_MAPPABLE)?;
@@ -123,8 +124,14 @@ impl PortTable {
     }
 
     pub(crate) fn set_member(&self, port: u16, is_member: bool) {
-        let value = self.values.get_word(usize::from(port) * Self::VALUE_BYTES);
-        value.store(u64::MAX * u64::from(is_member), Ordering::Relaxed);
+        let index = usize::from(port >> Self::INDEX_SHIFT);
+        let value = self.values.get_word(index * Self::VALUE_BYTES);
+        // The bit is in both halves, so the first one has it in either byte order.
+        let mask = 0x1_0000_0001 << (port % 32);
+        match is_member {
+            true => value.fetch_or(mask, Ordering::Relaxed),
+            false => value.fetch_and(!mask, Ordering::Relaxed),
+        };
     }
 }
 

@@ -92,7 +92,7 @@ pub(crate) fn load_steering(layout: &IpLayout, table: &SteeringTable) -> io::Res
 }
 
 /// Loads the tcx program that keeps framed packets, which packet sockets have seen by then, out of
-/// the IP layer. `port_table` further limits the destination ports.
+/// the IP layer. Without `port_table`, it does so for every destination port.
 pub(crate) fn load_stack_bypass(
     selector: &Selector,
     port_table: Option<&PortTable>,
@@ -135,6 +135,7 @@ pub(crate) fn load_stack_bypass(
 /// their queue.
 pub(crate) fn load_redirect(
     selector: &Selector,
+    port_table: Option<&PortTable>,
     flows: &SteeringTable,
     sockets: &Map<4>,
     max_frame_bytes: usize,
@@ -161,7 +162,7 @@ pub(crate) fn load_redirect(
     match_framed_packet(
         &mut code,
         selector,
-        None,
+        port_table,
         flows,
         ETHERNET_HEADER_BYTES,
         &mut other,
@@ -200,15 +201,6 @@ fn match_framed_packet(
     let layout = IpLayout::for_address(selector.subnet.addr());
     let tcp_offset = ip_offset + layout.header_bytes;
     require_length(code, tcp_offset + tcp::OPTIONS, other);
-    if let Some((last_port, ports)) = selector.ports.split_last() {
-        let mut matched = Label::default();
-        code.load(BPF_H, R0, PACKET, tcp_offset + tcp::DESTINATION_PORT);
-        for port in ports {
-            code.jump(BPF_JEQ, R0, port.to_be(), &mut matched);
-        }
-        code.jump(JUMP_IF_NOT_EQUAL, R0, last_port.to_be(), other)
-            .define_label(matched);
-    }
     code.load(BPF_B, R0, PACKET, ip_offset + layout.protocol)
         .jump(JUMP_IF_NOT_EQUAL, R0, headers::PROTOCOL_TCP, other);
     for (offset, mask, value) in selector.list_address_words() {
@@ -228,13 +220,17 @@ fn match_framed_packet(
         .compute(BPF_AND, R0, i32::from(tcp::TAG_PRESENT))
         .jump(BPF_JEQ, R0, 0_u8, other);
     if let Some(table) = port_table {
-        code.load(BPF_H, R0, PACKET, tcp_offset + tcp::DESTINATION_PORT)
-            .convert_u16(R0)
+        code.load(BPF_H, SAVED, PACKET, tcp_offset + tcp::DESTINATION_PORT)
+            .convert_u16(SAVED)
+            .compute(MOVE, R0, SAVED)
+            .compute(BPF_RSH, R0, PortTable::INDEX_SHIFT as i32)
             .store(BPF_W, STACK, -8, R0);
         require_key(code, &table.map, other);
-        code.load(BPF_W, R0, R0, 0).jump(BPF_JEQ, R0, 0_u8, other);
-    }
-    if !selector.ports.is_empty() || port_table.is_some() {
+        code.load(BPF_W, R0, R0, 0)
+            .compute(BPF_AND, SAVED, 31)
+            .compute(BPF_RSH, R0, SAVED)
+            .compute(BPF_AND, R0, 1)
+            .jump(BPF_JEQ, R0, 0_u8, other);
         exclude_other_traffic(code, layout, flows, ip_offset, other);
         exclude_kernel_connections(code, layout, ip_offset, other);
     }

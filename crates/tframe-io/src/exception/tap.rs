@@ -111,7 +111,7 @@ impl Tap {
         if !ports.is_filtered {
             return Err(Error::MissingCapability);
         }
-        Self::attach_shared(ports.get_address(), PortSet::from_iter(ports.list_ports()))
+        Self::attach_shared(ports.get_address(), ports.get_port_set().clone())
     }
 
     /// Like [`attach`](Self::attach), for a changing set of `ports`.

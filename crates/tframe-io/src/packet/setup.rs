@@ -8,6 +8,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 
 use super::backlog::Backlog;
+use super::group_filter::GroupFilter;
 use super::receiver::{self, Receiver};
 use super::sender::Sender;
 use super::{Attachments, PacketDevice};
@@ -28,8 +29,8 @@ const MAX_STEERED_FLOWS: u32 = 65_536;
 struct Setup {
     interface: Interface,
     selector: Selector,
-    /// Whether the devices serve every port of a local address.
-    is_shared: bool,
+    /// The ports whose packets skip the IP layer, or `None` for a subnet of other hosts.
+    port_set: Option<PortSet>,
     attachments: Attachments,
     /// The parts of [`DeviceInfo::description`].
     features: Vec<String>,
@@ -40,7 +41,7 @@ pub(crate) fn open_group(
     address: SocketAddr,
     subnet: IpNet,
     ports: Vec<u16>,
-    shared_ports: Option<&PortSet>,
+    port_set: Option<&PortSet>,
     choice: &DeviceChoice,
     engine_count: usize,
 ) -> Result<(Vec<PacketDevice>, DeviceInfo), Error> {
@@ -55,14 +56,14 @@ pub(crate) fn open_group(
         interface_filter: interface.read_interface_filter()?,
     };
     let mut setup = Setup {
-        is_shared: shared_ports.is_some(),
+        port_set: port_set.cloned(),
         interface,
         selector,
         attachments: Attachments::default(),
         features: vec!["AF_PACKET".into()],
     };
     let receivers = setup.open_receivers(engine_count)?;
-    let has_bypass = setup.bypass_stack(shared_ports);
+    let has_bypass = setup.bypass_stack();
     let xdp_paths = setup.open_xdp_paths(choice, engine_count)?;
     let Setup {
         interface,
@@ -73,10 +74,10 @@ pub(crate) fn open_group(
     } = setup;
     let attachments = Arc::new(attachments);
     let caches = RouteCache::create_group(address, engine_count)?;
+    let filter = Arc::new(GroupFilter::new(selector.clone(), &receivers));
     caches[0].observe_interfaces(create_filter_updater(
         interface.clone(),
-        selector.clone(),
-        &receivers,
+        filter.clone(),
         has_bypass,
     ));
     let devices = receivers
@@ -92,6 +93,7 @@ pub(crate) fn open_group(
                 xdp,
                 routes,
                 attachments: attachments.clone(),
+                filter: filter.clone(),
             })
         })
         .collect::<Result<_, Error>>()?;
@@ -114,39 +116,26 @@ pub(crate) fn open_group(
     Ok((devices, info))
 }
 
-/// Returns the observer that keeps the filters of `receivers` equal to the host's interfaces.
+/// Returns the observer that keeps `filter` equal to the host's interfaces.
 fn create_filter_updater(
     interface: Interface,
-    mut selector: Selector,
-    receivers: &[Receiver],
+    filter: Arc<GroupFilter>,
     has_bypass: bool,
 ) -> InterfaceObserver {
-    let sockets = Vec::from_iter(
-        receivers
-            .iter()
-            .map(|receiver| Arc::downgrade(&receiver.socket)),
-    );
     Box::new(move |interfaces, vrf_index| {
-        let mut interfaces = interfaces.to_vec();
-        for other in &mut interfaces {
-            // The bypass stays on an interface that joins a bond or bridge, which then gets no framed packet.
-            if has_bypass
-                && (selector.interfaces.iter()).any(|ingress| ingress.index == other.index)
-            {
-                other.controller_index = None;
+        // After a failure, the next reload of the interfaces repeats the attempt.
+        _ = filter.update_selector(|selector| {
+            let mut interfaces = interfaces.to_vec();
+            for other in &mut interfaces {
+                // The bypass stays on an interface that joins a bond or bridge, which then gets no framed packet.
+                if has_bypass
+                    && (selector.interfaces.iter()).any(|ingress| ingress.index == other.index)
+                {
+                    other.controller_index = None;
+                }
             }
-        }
-        let current = interface.build_interface_filter(interfaces, vrf_index);
-        if current == selector.interface_filter {
-            return;
-        }
-        let previous = std::mem::replace(&mut selector.interface_filter, current);
-        let program = filter::build_device_filter(&selector);
-        let mut sockets = sockets.iter().filter_map(std::sync::Weak::upgrade);
-        if sockets.any(|socket| socket.attach_filter(&program).is_err()) {
-            // The next reload of the interfaces repeats the attempt.
-            selector.interface_filter = previous;
-        }
+            selector.interface_filter = interface.build_interface_filter(interfaces, vrf_index);
+        });
     })
 }
 
@@ -196,7 +185,7 @@ impl Setup {
 
     fn spread_flows(&mut self, receivers: &[Receiver]) -> io::Result<()> {
         let address = self.selector.subnet.addr();
-        if self.selector.ports.is_empty() && !self.is_shared {
+        if self.port_set.is_none() {
             Receiver::join_fanout(receivers, libc::PACKET_FANOUT_CBPF)?;
             return receivers[0].set_fanout_filter(&filter::build_address_sum(address));
         }
@@ -211,7 +200,7 @@ impl Setup {
     }
 
     /// Returns whether the programs are attached.
-    fn bypass_stack(&mut self, shared_ports: Option<&PortSet>) -> bool {
+    fn bypass_stack(&mut self) -> bool {
         let attach = |interface: &Interface| {
             let ip_offset = if interface.link_layer == LinkLayer::Ip {
                 0
@@ -220,7 +209,10 @@ impl Setup {
             };
             programs::load_stack_bypass(
                 &self.selector,
-                shared_ports.map(PortSet::open_table).transpose()?,
+                self.port_set
+                    .as_ref()
+                    .map(PortSet::open_table)
+                    .transpose()?,
                 self.attachments.open_flow_table()?,
                 ip_offset,
             )?
@@ -248,6 +240,7 @@ impl Setup {
         let group = XdpGroup::open(
             &self.interface,
             &self.selector,
+            self.port_set.as_ref(),
             self.attachments.open_flow_table(),
             engine_count,
         )?;

@@ -4,72 +4,21 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixDatagram;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use socket2::{Protocol, SockRef, Socket, Type};
 
 use super::{
     ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, SequenceReader,
-    bind_dial_sockets, bind_socket, describe_failure, grow_descriptor_table, replace_port,
+    bind_dial_sockets, bind_socket, describe_failure, grow_descriptor_table, listen_on_dial_port,
+    replace_port,
 };
-use crate::bpf::PortTable;
-use crate::error::{Context, Error};
+use crate::error::Error;
 use crate::interface::{get_bound_interface, get_process_vrf};
 use crate::ipsec::IpsecPolicies;
 use crate::{KernelStream, filter, sys};
 
 const SO_NETNS_COOKIE: libc::c_int = 71;
-
-/// A set of ports that its clones share.
-#[derive(Clone)]
-pub struct PortSet {
-    words: Arc<[AtomicU64; 1024]>,
-    /// A copy for eBPF programs.
-    table: Arc<OnceLock<PortTable>>,
-}
-
-impl FromIterator<u16> for PortSet {
-    fn from_iter<T: IntoIterator<Item = u16>>(ports: T) -> Self {
-        let set = Self {
-            words: Arc::new([const { AtomicU64::new(0) }; _]),
-            table: Arc::default(),
-        };
-        ports.into_iter().for_each(|port| set.insert(port));
-        set
-    }
-}
-
-impl PortSet {
-    /// Adds `port`.
-    pub fn insert(&self, port: u16) {
-        self.words[usize::from(port / 64)].fetch_or(1 << (port % 64), Ordering::Relaxed);
-        self.update_table(port, true);
-    }
-
-    /// Removes `port`.
-    pub fn remove(&self, port: u16) {
-        self.words[usize::from(port / 64)].fetch_and(!(1 << (port % 64)), Ordering::Relaxed);
-        self.update_table(port, false);
-    }
-
-    #[inline(always)]
-    pub(crate) fn contains(&self, port: u16) -> bool {
-        self.words[usize::from(port / 64)].load(Ordering::Relaxed) >> (port % 64) & 1 != 0
-    }
-
-    /// Returns an eBPF table of the ports that are inserted from now on.
-    pub(crate) fn open_table(&self) -> io::Result<&PortTable> {
-        let table = PortTable::create()?;
-        Ok(self.table.get_or_init(|| table))
-    }
-
-    fn update_table(&self, port: u16, is_member: bool) {
-        if let Some(table) = self.table.get() {
-            table.set_member(port, is_member);
-        }
-    }
-}
 
 /// Returns the process and the user at the other end of a Unix socket. The process is 0 if it is outside
 /// this PID namespace.
@@ -98,6 +47,8 @@ impl Ports {
             address,
             listener,
             dial_listeners: Vec::new(),
+            added: Mutex::default(),
+            port_set: [].into_iter().collect(),
             is_filtered: false,
             raw_sockets: None,
             policy_routes: None,
@@ -114,10 +65,7 @@ impl Ports {
         grow_descriptor_table(&listener);
         describe_failure(listener.listen(ACCEPT_BACKLOG), address)?;
         let mut ports = Self::new_unfiltered(replace_port(address, port), listener);
-        for (port, socket) in bind_dial_sockets(address, dial_port_count)? {
-            socket.set_reuse_port(true).context("share a dial port")?;
-            ports.dial_listeners.push((port, socket));
-        }
+        ports.dial_listeners = bind_dial_sockets(address, dial_port_count)?;
         Ok(ports)
     }
 
@@ -170,8 +118,7 @@ impl Ports {
                     "the dial socket at {bound} does not belong to {address}"
                 )));
             }
-            socket.attach_filter(&filter::build_dial_filter())?;
-            socket.listen(0)?;
+            listen_on_dial_port(&socket)?;
             ports.dial_listeners.push((bound.port(), socket));
         }
         ports
@@ -193,8 +140,10 @@ impl Ports {
     /// Fails if an adopted socket no longer holds its port. The other process can shut a listener down,
     /// and one that the kernel bound to an ephemeral port can then listen on another.
     pub fn check_listeners(&self) -> io::Result<()> {
-        let dial_listeners = (self.dial_listeners.iter()).map(|(port, socket)| (*port, socket));
-        for (port, socket) in dial_listeners.chain([(self.address.port(), &self.listener)]) {
+        let added = self.lock_added_ports();
+        let reserved = (self.dial_listeners.iter()).map(|(port, socket)| (*port, socket.into()));
+        let bound = (self.address.port(), SockRef::from(&self.listener));
+        for (port, socket) in reserved.chain([bound]).chain(added.list_listeners()) {
             let address = replace_port(self.address, port);
             if !socket.is_listener()? || socket.local_addr()?.as_socket() != Some(address) {
                 return Err(io::Error::other(format!(
@@ -218,7 +167,7 @@ impl Ports {
         Ok(())
     }
 
-    /// Takes a stream that the other process has accepted or opened.
+    /// Takes a stream that the other process has accepted or opened, or the socket of its new port.
     pub fn adopt_stream(&self, socket: OwnedFd) -> io::Result<KernelStream> {
         let stream = KernelStream::from_shared(socket);
         let socket = SockRef::from(&stream);
@@ -231,7 +180,7 @@ impl Ports {
                 self.address
             )));
         }
-        // After a failure, the process's dials use ephemeral ports, and so kernel TCP.
+        // After a failure, the process's dials use added ports.
         let _ = self.follow_owner(&socket);
         // Only an accepted stream has a filter, which is the listener's.
         let _ = socket.detach_filter();

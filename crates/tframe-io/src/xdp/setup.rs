@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::XdpPath;
 use super::socket::{MAX_FRAME_BYTES, XdpSocket};
+use crate::PortSet;
 use crate::bpf::{Hook, Map, programs};
 use crate::error::Error;
 use crate::filter::Selector;
@@ -31,6 +32,7 @@ impl XdpGroup {
     pub(crate) fn open(
         interface: &Interface,
         selector: &Selector,
+        ports: Option<&PortSet>,
         flows: io::Result<&programs::SteeringTable>,
         engine_count: usize,
     ) -> Result<Self, Error> {
@@ -41,7 +43,7 @@ impl XdpGroup {
             )));
         }
         flows
-            .and_then(|flows| Self::bind_queues(interface, selector, flows, engine_count))
+            .and_then(|flows| Self::bind_queues(interface, selector, ports, flows, engine_count))
             .map_err(|cause| Error::XdpUnavailable {
                 interface: interface.name.clone(),
                 cause,
@@ -51,6 +53,7 @@ impl XdpGroup {
     fn bind_queues(
         interface: &Interface,
         selector: &Selector,
+        ports: Option<&PortSet>,
         flows: &programs::SteeringTable,
         engine_count: usize,
     ) -> io::Result<Self> {
@@ -84,8 +87,14 @@ impl XdpGroup {
                 .for_each(|path| path.is_receive_only = true);
         }
         // In copy mode, tagged segments are cheaper on the packet socket, where they are coalesced.
-        let program =
-            programs::load_redirect(selector, flows, &sockets, MAX_FRAME_BYTES, is_zero_copy)?;
+        let program = programs::load_redirect(
+            selector,
+            ports.map(PortSet::open_table).transpose()?,
+            flows,
+            &sockets,
+            MAX_FRAME_BYTES,
+            is_zero_copy,
+        )?;
         let native_link = if interface.uses_generic_xdp() {
             Err(io::ErrorKind::Unsupported.into())
         } else {

@@ -77,9 +77,14 @@ fn transfer_over_fallback(disabled_options: &[&str]) -> u16 {
     ];
     let dial_port = client.ports.get_dial_ports()[0];
     let connect = || {
-        peer.run(|| client.ports.connect_stream(server.address, Some(dial_port)))
-            .unwrap()
-            .unwrap()
+        peer.run(|| {
+            client
+                .ports
+                .connect_stream(server.address, Some(dial_port), None)
+                .map(|pair| pair.0)
+        })
+        .unwrap()
+        .unwrap()
     };
     let mut outgoing = connect();
     let (mut incoming, remote) = accept_blocking(&server.ports);
@@ -201,7 +206,8 @@ fn errors_name_the_cause() {
         Err(Error::PrivilegedPort(_))
     ));
     let mut refused = ports
-        .connect_stream("127.0.0.1:7002".parse().unwrap(), None)
+        .connect_stream("127.0.0.1:7002".parse().unwrap(), None, None)
+        .map(|pair| pair.0)
         .unwrap();
     wait_until(|| {
         (refused.read(&mut [0]).unwrap_err().kind() == ErrorKind::ConnectionRefused).then_some(())
@@ -301,7 +307,7 @@ fn reset_of_an_unanswered_syn_has_the_next_sequence_number() {
         })
     };
     for has_capabilities in [true, false] {
-        let stream = client.connect_stream(remote, None).unwrap();
+        let stream = client.connect_stream(remote, None, None).unwrap().0;
         let syn = capture_header();
         client.abandon_connect(stream.into(), remote);
         let reset = std::iter::repeat_with(&mut capture_header)
@@ -341,7 +347,7 @@ fn reset_of_a_shared_socket_has_the_next_sequence_number_of_its_own_connection()
     };
     // A socket that is not connecting to the stated address causes no RST.
     for stated_remote in [SocketAddr::new(remote.ip(), 9), remote] {
-        let stream = ports.connect_stream(remote, None).unwrap();
+        let stream = ports.connect_stream(remote, None, None).unwrap().0;
         let local_port = stream.local_addr().unwrap().port();
         let syn = std::iter::repeat_with(&mut capture_header)
             .inspect(|header| assert!(header.syn, "{header:?}"))

@@ -82,6 +82,7 @@ pub(super) struct Kernel {
     pub has_ipsec_policy: bool,
     /// The listener's port and then the dial ports. Empty while the process is down.
     bound_ports: Vec<u16>,
+    added_ports: Vec<u16>,
     sockets: BTreeMap<Key, Socket>,
     streams: FxHashMap<StreamId, Key>,
     timers: BTreeSet<(Nanos, Key)>,
@@ -97,6 +98,7 @@ impl Kernel {
             is_powered: true,
             has_ipsec_policy: false,
             bound_ports: Vec::new(),
+            added_ports: Vec::new(),
             sockets: BTreeMap::new(),
             streams: FxHashMap::default(),
             timers: BTreeSet::new(),
@@ -110,7 +112,15 @@ impl Kernel {
     }
 
     pub fn is_bound(&self, port: u16) -> bool {
-        self.bound_ports.contains(&port)
+        self.bound_ports.contains(&port) || self.added_ports.contains(&port)
+    }
+
+    /// Binds `port` if it is new, and then releases the added ports that `is_in_use` rejects.
+    pub fn open_port(&mut self, port: u16, is_in_use: impl Fn(u16) -> bool) {
+        if !self.is_bound(port) {
+            self.added_ports.retain(|&other| is_in_use(other));
+            self.added_ports.push(port);
+        }
     }
 
     /// Closes every socket of the process, with resets if the machine stays powered.

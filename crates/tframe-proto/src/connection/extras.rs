@@ -2,7 +2,7 @@
 
 use crate::Nanos;
 use crate::event::SubflowId;
-use crate::timeouts::{EXTRA_CHECK_NS, EXTRA_DIAL_NS, EXTRA_LINGER_NS};
+use crate::timeouts::{CLOSING_TIMEOUT_NS, EXTRA_CHECK_NS, EXTRA_DIAL_NS, EXTRA_LINGER_NS};
 use crate::wire::hello::ExtraRole;
 
 /// A parallel subflow that is idle and has carried fewer messages than this between two checks is
@@ -103,6 +103,7 @@ pub struct ExtraMonitor {
     check_at: Nanos,
     message_count: u64,
     used_at: Nanos,
+    is_draining: bool,
 }
 
 impl ExtraMonitor {
@@ -112,6 +113,7 @@ impl ExtraMonitor {
             check_at: now + EXTRA_DIAL_NS,
             message_count: 0,
             used_at: now,
+            is_draining: false,
         }
     }
 
@@ -141,6 +143,10 @@ impl ExtraMonitor {
         } else if usage.is_peer_drained && usage.is_idle {
             ExtraStep::Close
         } else if usage.is_retired || now >= self.used_at + idle_ns {
+            // An idle peer answers within a round trip, and a new path would restart the exchange.
+            if !std::mem::replace(&mut self.is_draining, true) {
+                self.check_at = now + CLOSING_TIMEOUT_NS;
+            }
             ExtraStep::Drain
         } else {
             ExtraStep::Keep

@@ -9,7 +9,7 @@ use crate::timeouts::{
     FALLBACK_LIFETIME_NS, MAX_PROBE_INTERVAL_NS, MIN_PROBE_INTERVAL_NS, REDIAL_NS, TAG_PENALTY_NS,
 };
 use crate::wire::frame::Rejection;
-use crate::{Config, Nanos, PathKind};
+use crate::{Nanos, PathKind};
 
 /// Segment sizes to try: the largest, one for tunnels, and one for any IPv4 path.
 const SEGMENT_LIMITS: [usize; 3] = [usize::MAX, 1188, 524];
@@ -22,6 +22,8 @@ const BLOCKED_HANDSHAKE_SCORE: u8 = 3;
 const SLOW_HANDSHAKE_SCORE: u8 = 2;
 /// After this many flows in a row have failed early, tags are turned off; after one more, framing.
 const MAX_TAGGED_EARLY_FAILURES: u8 = 3;
+/// This many probes of a stream may reach another backend of a load balancer without a backoff.
+const MAX_PROMPT_MISROUTED_PROBES: u8 = 32;
 const FAILING_FLOWS: &str = "framed flows open and then fail";
 
 #[derive(Default)]
@@ -219,10 +221,9 @@ impl FallbackPolicy {
         self.early_failure_count = self.early_failure_count.saturating_sub(1);
     }
 
-    /// Probes that reach another endpoint cause no backoff until each dial port has been tried.
     pub(super) fn handle_probe_failed(&mut self, is_misrouted: bool) {
         self.size_index = 0;
-        if is_misrouted && usize::from(self.misrouted_probe_count) < Config::DIAL_PORT_COUNT {
+        if is_misrouted && self.misrouted_probe_count < MAX_PROMPT_MISROUTED_PROBES {
             self.misrouted_probe_count += 1;
         } else {
             self.failed_probe_count = self.failed_probe_count.saturating_add(1);

@@ -17,8 +17,8 @@ use crate::timeouts::{
 };
 use crate::wire::frame::Rejection;
 
-/// The pings of one check use this many ports. If one of four ECMP paths is dead in both directions,
-/// all of them fail for one flow in 700.
+/// The pings of one check use this many ports, less the flow's own. If one of four ECMP paths is dead in both
+/// directions, all of them fail for one flow in 330.
 const PING_PORT_COUNT: u8 = 8;
 /// Two prompt answers are needed. The peer may be preempted between its first answer and the flow's
 /// acknowledgment, but has sent that before its second answer.
@@ -151,6 +151,12 @@ impl Repath {
             REQUIRED_SCORE.. => RepathStep::Replace,
             _ => RepathStep::Ping(check.port_index),
         })
+    }
+
+    /// Returns the index of the next ping port, because the flow itself has the current one.
+    pub fn skip_port(&mut self) -> u8 {
+        self.check.port_index = (self.check.port_index + 1) % PING_PORT_COUNT;
+        self.check.port_index
     }
 
     pub fn record_ping(&mut self, now: Nanos, flow: FlowHealth) {

@@ -126,6 +126,11 @@ impl Stream {
     }
 
     #[inline(always)]
+    /// Records the port that the driver has selected for a dial.
+    pub fn set_local_port(&mut self, port: u16) {
+        self.key.local_port = port;
+    }
+
     pub fn get_key(&self) -> FlowKey {
         self.key
     }

@@ -45,7 +45,7 @@ fn probes_that_reach_another_backend_keep_the_stream() {
     }
     let counters = network.processes[client].engine.get_counters();
     assert_eq!(counters.paths_opened, 1);
-    // Each port is tried without a backoff, and later probes are at least a second apart.
-    let backoff_count = counters.syns_sent as usize - Config::DIAL_PORT_COUNT;
+    // The first 32 probes have no backoff, and later ones are at least a second apart.
+    let backoff_count = counters.syns_sent as usize - 32;
     assert!((10..40).contains(&backoff_count), "{backoff_count} dials");
 }

@@ -38,7 +38,7 @@ pub(super) enum DaemonMessage {
     Wake,
     /// Asks for any message, as proof that the client runs.
     Ping,
-    /// [`tframe_proto::Action::Connect`].
+    /// Asks for [`tframe_io::Ports::connect_stream`].
     Dial {
         stream: u64,
         remote: ScopedAddress,
@@ -56,7 +56,7 @@ pub(super) enum ClientMessage {
     Wake,
     /// Has the socket of a connection from this address.
     Accepted(ScopedAddress),
-    /// Has a connecting socket, unless the attempt failed at once.
+    /// Has a connecting socket, unless the attempt failed at once. The socket of a new port precedes it.
     Dialled {
         stream: u64,
         is_refused: bool,

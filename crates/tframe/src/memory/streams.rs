@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tframe_proto::{Action, CloseMode, Engine, Nanos, StreamId, TcpParameters};
 
-use super::{EPHEMERAL_PORTS, MemoryDevice, SharedQueue};
+use super::{MemoryDevice, SharedQueue};
 
 /// One direction of a connection.
 struct Pipe {
@@ -95,13 +95,11 @@ impl MemoryDevice {
                 local_port,
                 ..
             } if self.is_reachable(remote.ip()) => {
-                self.connect_stream(
-                    now,
-                    engine,
-                    stream,
-                    remote,
-                    local_port.unwrap_or(EPHEMERAL_PORTS.start() - 1),
-                );
+                let local_port = local_port.filter(|&port| self.has_port(port));
+                match local_port.or_else(|| self.add_port(engine)) {
+                    Some(port) => self.connect_stream(now, engine, stream, remote, port),
+                    None => engine.handle_stream_closed(now, stream, false),
+                }
             }
             Action::Close { stream, mode } => {
                 if let Some(stream) = self.streams.remove(&stream) {
@@ -119,6 +117,26 @@ impl MemoryDevice {
             }
             _ => {}
         }
+    }
+
+    /// Returns whether packets to `port` reach this endpoint.
+    fn has_port(&self, port: u16) -> bool {
+        let routes = self.network.routes.read();
+        (routes.queues.get(&SocketAddr::new(self.source, port)))
+            .is_some_and(|queue| self.engine_queues.iter().any(|own| Arc::ptr_eq(own, queue)))
+    }
+
+    /// Returns a new source port, and releases the earlier ones that `engine` does not use.
+    fn add_port(&mut self, engine: &Engine) -> Option<u16> {
+        let mut routes = self.network.routes.write();
+        let added = routes.reserve((self.source, 0).into(), &self.queue).ok()?;
+        for unused in
+            (self.added_addresses).extract_if(.., |other| !engine.is_port_in_use(other.port()))
+        {
+            routes.queues.remove(&unused);
+        }
+        self.added_addresses.push(added);
+        Some(added.port())
     }
 
     fn connect_stream(

@@ -165,46 +165,6 @@ fn flows_that_fail_at_once_lose_tags_and_then_framing() {
 }
 
 #[test]
-fn no_number_of_outages_leaves_a_half_open_entry_on_every_dial_port() {
-    let mut fixture = Fixture::new();
-    let mut half_open_ports = Vec::new();
-    for _ in 0..50 {
-        let mut plan = fixture.plan_dial();
-        for _ in 0..10 {
-            half_open_ports.extend(plan.local_port);
-            plan = fixture.plan_after(DialFailure::Unanswered);
-            assert_eq!((plan.local_port, plan.keeps_ephemeral_port), (None, false));
-            assert!(
-                fixture.dialer.get_deadline() + plan.connect_timeout_ns
-                    < fixture.now + 700 * MILLISECOND
-            );
-        }
-        let port = fixture
-            .plan_after(DialFailure::EphemeralPort)
-            .local_port
-            .unwrap();
-        assert!(!half_open_ports.contains(&port));
-        fixture.stall_flow(true, SECOND);
-    }
-}
-
-#[test]
-fn an_ephemeral_port_carries_the_session_if_no_dial_port_is_answered() {
-    let mut fixture = Fixture::new();
-    let (mut plan, mut total_ns) = (fixture.plan_dial(), 0);
-    while plan.local_port.is_some() || !plan.keeps_ephemeral_port {
-        total_ns += plan
-            .local_port
-            .map_or(MILLISECOND, |_| plan.connect_timeout_ns);
-        assert!(total_ns < 700 * MILLISECOND);
-        plan = fixture.plan_after(
-            plan.local_port
-                .map_or(DialFailure::EphemeralPort, |_| DialFailure::Unanswered),
-        );
-    }
-}
-
-#[test]
 fn fail_fast_messages_wait_for_no_dial_between_a_shutdown_and_the_next_path() {
     let mut fixture = Fixture::new();
     fixture.dialer.record_unavailable(fixture.now);
@@ -229,18 +189,6 @@ fn a_responder_waits_for_the_initiator() {
         fixture.dialer.get_deadline(),
         fixture.now + RESPONDER_DELAY_NS
     );
-}
-
-#[test]
-fn after_an_outage_the_initiator_dials_first() {
-    let [initiator_time, responder_time] = [true, false].map(|is_initiator| {
-        let mut fixture = Fixture::new();
-        fixture.stall_flow(is_initiator, SECOND);
-        fixture.plan_after(DialFailure::Unanswered);
-        fixture.fail_dial(DialFailure::EphemeralPort);
-        fixture.dialer.get_deadline()
-    });
-    assert!(initiator_time + RESPONDER_RECOVERY_DELAY_NS / 2 < responder_time);
 }
 
 #[test]
@@ -290,20 +238,6 @@ fn wait_for_the_flow_budget_is_bounded_once_per_path() {
 }
 
 #[test]
-fn probes_continue_on_half_of_the_ports_after_all_went_unanswered() {
-    let mut selector = PortSelector::new(0);
-    let ports = std::array::from_fn::<_, 13, _>(|step| {
-        let now = step as Nanos * 10 * SECOND;
-        selector.handle_ephemeral_answer();
-        let port = selector.select_port(now, true, &PORTS, |_| true);
-        selector.handle_unanswered(now);
-        port.unwrap()
-    });
-    let count_distinct = |ports: &[u16]| std::collections::BTreeSet::from_iter(ports).len();
-    assert_eq!([&ports[..8], &ports[8..]].map(count_distinct), [8, 4]);
-}
-
-#[test]
 fn stalled_handshakes_cycle_through_four_ports() {
     let mut fixture = Fixture::new();
     let ports = [(); 20].map(|()| fixture.plan_after(PathLoss::Stalled.into()).local_port);
@@ -320,23 +254,6 @@ fn a_distant_peer_gets_one_framed_attempt_and_a_round_trip_for_its_resets() {
             fixture.dialer.get_deadline(),
             fixture.now + 40 * MILLISECOND
         );
-    }
-}
-
-#[test]
-fn unanswered_probes_keep_trying_ports_without_a_half_open_entry() {
-    let mut selector = PortSelector::new(0);
-    let (mut used_times, mut fresh_at) = ([0; 9], 0);
-    for now in (50..400).map(|step| step * 2 * SECOND) {
-        selector.finish_series();
-        selector.handle_ephemeral_answer();
-        let port = selector.select_port(now, true, &PORTS, |_| true).unwrap();
-        selector.handle_unanswered(now);
-        let used_at = std::mem::replace(&mut used_times[usize::from(port)], now);
-        if now >= used_at + 30 * SECOND {
-            fresh_at = now;
-        }
-        assert!(now < 300 * SECOND || now <= fresh_at + 12 * SECOND, "{now}");
     }
 }
 
@@ -358,25 +275,6 @@ fn repeated_reconnects_cause_no_fallback() {
                 .segment_limit
                 .is_some()
         );
-    }
-}
-
-#[test]
-fn five_lost_syns_after_any_number_of_outages_cause_no_fallback() {
-    let mut fixture = Fixture::new();
-    for _ in 0..10 {
-        fixture.stall_flow(true, SECOND);
-        fixture.plan_dial();
-        assert_eq!(fixture.plan_after(DialFailure::Unanswered).local_port, None);
-        fixture.plan_after(DialFailure::EphemeralPort);
-        for _ in 0..5 {
-            assert!(
-                fixture
-                    .plan_after(DialFailure::Unanswered)
-                    .local_port
-                    .is_some()
-            );
-        }
     }
 }
 
@@ -426,92 +324,6 @@ fn packet_limit_on_a_slow_link_causes_a_fallback_at_the_second_stall() {
 }
 
 #[test]
-fn outage_after_a_handshake_with_a_paused_peer_causes_no_fallback() {
-    let mut fixture = Fixture::new();
-    fixture.plan_dial();
-    fixture.plan_after(DialFailure::Unanswered);
-    fixture.plan_after(DialFailure::EphemeralPort);
-    fixture.plan_after(PathLoss::Stalled.into());
-    for _ in 0..10 {
-        let plan = fixture.plan_after(DialFailure::Unanswered);
-        assert!(plan.local_port.is_some() || !plan.keeps_ephemeral_port);
-    }
-}
-
-#[test]
-fn one_stale_port_does_not_make_a_responder_wait_again() {
-    let mut fixture = Fixture::new();
-    fixture.stall_flow(false, SECOND);
-    fixture.plan_dial();
-    fixture.plan_after(DialFailure::Unanswered);
-    fixture.fail_dial(DialFailure::EphemeralPort);
-    assert!(fixture.dialer.get_deadline() < fixture.now + MIN_DIAL_BACKOFF_NS);
-}
-
-#[test]
-fn probes_find_a_port_without_a_half_open_entry_soon_after_lasting_loss() {
-    const STEP_NS: Nanos = SECOND / 4;
-    let ports = Vec::from_iter(0..28);
-    for end in (40..400).map(|seconds| seconds * SECOND) {
-        let (mut selector, mut used_times) = (PortSelector::new(0), [0; 28]);
-        for now in (120..).map(|step| step * STEP_NS) {
-            selector.finish_series();
-            selector.handle_ephemeral_answer();
-            let port = (selector.select_port(now, now >= end, &ports, |_| true)).unwrap();
-            let used_at = std::mem::replace(&mut used_times[usize::from(port)], now);
-            if now >= end.max(used_at + 30 * SECOND) {
-                break;
-            }
-            assert!(now < end + 10 * SECOND, "the loss ended at {end} ns");
-            selector.handle_unanswered(now);
-        }
-    }
-}
-
-/// Restarts a peer behind a firewall that drops every SYN from a port that has been used.
-fn check_restarts(restart_count: u64) {
-    let dial_ports = Vec::from_iter(0..28);
-    let (mut table, mut is_used) = (PortMarkTable::default(), [false; 28]);
-    for start_time in (1..=restart_count).map(|index| index * 2 * SECOND) {
-        // Each incarnation of the peer has its own subflow.
-        let mut fixture = Fixture::new();
-        let path = fixture.open_path(PathKind::Framed, true);
-        fixture.now = start_time;
-        let dialer = &mut fixture.dialer;
-        dialer.handle_path_lost(start_time, path, PathLoss::Finished, &mut fixture.random);
-        dialer.share_port_marks(start_time, ([192, 0, 2, 1], 7000).into(), &mut table);
-        loop {
-            let plan = (fixture.dialer).plan_dial(fixture.now, false, &dial_ports, |_| true);
-            let failure = match plan.local_port.map(usize::from) {
-                None if plan.keeps_ephemeral_port => panic!("fallback at {} ns", fixture.now),
-                None => DialFailure::EphemeralPort,
-                Some(port) if std::mem::replace(&mut is_used[port], true) => {
-                    fixture.now += plan.connect_timeout_ns;
-                    DialFailure::Unanswered
-                }
-                Some(_) if fixture.now >= start_time + crate::timeouts::START_DELAY_NS => break,
-                Some(_) => PathLoss::Rejected(Rejection::Retry).into(),
-            };
-            fixture.fail_dial(failure);
-            fixture.now = fixture.dialer.get_dial_time();
-        }
-        assert!(fixture.now < start_time + SECOND);
-    }
-}
-
-#[test]
-fn restarts_cause_no_fallback_behind_a_rule_that_drops_recently_used_ports() {
-    check_restarts(20);
-}
-
-/// See `journal/bugs/reused-tuple-refused.md`.
-#[test]
-#[should_panic(expected = "fallback at")]
-fn restarts_that_outnumber_the_dial_ports_cause_no_fallback() {
-    check_restarts(30);
-}
-
-#[test]
 fn three_rebindings_during_a_long_message_cause_no_fallback() {
     for bytes in [
         [3_000_000, 1_000_000, 500_000],
@@ -539,21 +351,6 @@ fn periodic_rebindings_during_a_long_message_cause_no_fallback() {
     let bytes = [3_000_000, 1_000_000, 1_000_000];
     let has_fallen_back = falls_back_after(PathLoss::Stalled, SECOND, &bytes);
     assert!(!has_fallen_back, "the rebindings count as a block");
-}
-
-#[test]
-fn closed_port_is_awaited_on_ephemeral_ports() {
-    let mut fixture = Fixture::new();
-    for port_count in [2, 2, 4, 8] {
-        for index in 0..50 {
-            let plan = fixture.plan_dial();
-            assert_eq!(plan.local_port.is_some(), index < port_count);
-            assert!(plan.local_port.is_some() || !plan.keeps_ephemeral_port);
-            fixture.fail_dial(REFUSED);
-        }
-        // An exiting peer or one backend of a load balancer answers.
-        fixture.fail_dial(DialFailure::EphemeralPort);
-    }
 }
 
 #[test]
@@ -621,57 +418,6 @@ fn reconnects_of_blocked_handshakes_cause_a_fallback() {
         has_fallen_back,
         "each revoked handshake has cancelled a failure"
     );
-}
-
-/// Returns how many dials fail all messages before a dial port reaches the only live backend of a
-/// round-robin load balancer. The dial with `live_index` is the first that the backend answers.
-fn count_failures_after_backend_start(backend_count: usize, live_index: usize) -> usize {
-    let mut fixture = Fixture::new();
-    fixture.plan_dial();
-    for _ in 0..10 {
-        fixture.plan_after(REFUSED);
-    }
-    let mut failure_count = 0;
-    for index in 0..100 {
-        let is_dial_port = fixture.plan_dial().local_port.is_some();
-        let failure = match index % backend_count == live_index {
-            true if is_dial_port => return failure_count,
-            true => DialFailure::EphemeralPort,
-            false => REFUSED,
-        };
-        failure_count += usize::from(fixture.fail_dial(failure).is_some());
-    }
-    panic!("no dial port has reached the backend");
-}
-
-#[test]
-fn messages_outlast_the_refusals_that_follow_a_backends_answer() {
-    // With four backends, an ephemeral port is refused before the second answer.
-    for (backend_count, excess_count) in [(2, 0), (3, 0), (4, 1)] {
-        for live_index in 0..backend_count {
-            let failure_count = count_failures_after_backend_start(backend_count, live_index);
-            assert_eq!(
-                failure_count,
-                live_index + excess_count,
-                "backend_count = {backend_count}"
-            );
-        }
-    }
-}
-
-#[test]
-fn answers_to_ephemeral_ports_delay_a_refusal_by_a_bounded_number_of_dials() {
-    let mut fixture = Fixture::new();
-    let mut delayed_count = 0;
-    for _ in 0..1000 {
-        let port = fixture.plan_dial().local_port;
-        delayed_count =
-            match fixture.fail_dial(port.map_or(DialFailure::EphemeralPort, |_| REFUSED)) {
-                None => delayed_count + 1,
-                Some(_) => 0,
-            };
-        assert!(delayed_count < 20, "delayed_count = {delayed_count}");
-    }
 }
 
 #[test]
@@ -754,4 +500,64 @@ fn flows_that_are_replaced_within_milliseconds_show_a_block_only_at_the_third() 
         fallbacks.push(fixture.plan_dial().segment_limit.is_none());
     }
     assert_eq!(fallbacks, [false, false, true]);
+}
+
+#[test]
+fn every_dial_of_an_outage_proposes_framing_from_a_new_port() {
+    let mut fixture = Fixture::new();
+    for added_port in 100..150 {
+        for _ in 0..10 {
+            let plan = fixture.plan_after(DialFailure::Unanswered);
+            assert!(plan.local_port.is_none() && plan.segment_limit.is_some());
+            let next_dial_time = fixture.dialer.get_deadline() + plan.connect_timeout_ns;
+            assert!(next_dial_time < fixture.now + 700 * MILLISECOND);
+        }
+        fixture.dialer.ports.handle_new_port(Some(added_port));
+        fixture.stall_flow(true, SECOND);
+        assert_eq!(fixture.plan_dial().local_port, Some(added_port));
+    }
+}
+
+#[test]
+fn unanswered_and_misrouted_probes_use_new_ports() {
+    let mut fixture = Fixture::new();
+    fixture.open_path(PathKind::Tcp, true);
+    for failure in [
+        DialFailure::Unanswered,
+        PathLoss::Rejected(Rejection::Retry).into(),
+    ] {
+        let dialer = &mut fixture.dialer;
+        dialer.ports.handle_new_port(Some(100));
+        dialer.handle_failure(fixture.now, failure, true, &mut fixture.random);
+        let plan = dialer.plan_dial(fixture.now, true, &PORTS, |_| true);
+        assert_eq!(plan.local_port, None, "failure = {failure:?}");
+    }
+}
+
+#[test]
+fn refused_dials_try_every_dial_port_and_new_ones() {
+    let mut fixture = Fixture::new();
+    let ports = [(); 12].map(|()| fixture.plan_after(REFUSED).local_port);
+    assert_eq!(ports.iter().filter(|port| port.is_none()).count(), 3);
+    assert!(PORTS.iter().all(|&port| ports.contains(&Some(port))));
+}
+
+#[test]
+fn probe_uses_a_dial_port_after_the_device_has_refused_a_new_one() {
+    let mut fixture = Fixture::new();
+    fixture.plan_after(DialFailure::Unanswered);
+    fixture.dialer.ports.handle_new_port(None);
+    fixture.open_path(PathKind::Tcp, true);
+    let plan = (fixture.dialer).plan_dial(fixture.now, true, &PORTS, |_| true);
+    assert!(plan.local_port.is_some_and(|port| PORTS.contains(&port)));
+}
+
+#[test]
+fn after_an_outage_the_former_initiator_sends_its_hello_first() {
+    for is_initiator in [true, false] {
+        let mut fixture = Fixture::new();
+        fixture.stall_flow(is_initiator, SECOND);
+        let deferrals = [(); 2].map(|()| fixture.plan_after(DialFailure::Unanswered).defers_hello);
+        assert_eq!(deferrals, [false, !is_initiator]);
+    }
 }

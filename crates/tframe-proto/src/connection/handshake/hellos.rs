@@ -18,6 +18,7 @@ impl Handshake {
     /// Queues an initiator's first flight. With credentials, `hello` waits for the responder's offer and
     /// for the key exchange.
     pub fn begin_exchange(&mut self, now: Nanos, hello: Box<Hello>) -> Result<(), DialFailure> {
+        self.deadline = now + OFFER_PING_DELAY_NS;
         self.send_offer(true);
         match &mut self.protection {
             None => self.send_hello(now, hello),

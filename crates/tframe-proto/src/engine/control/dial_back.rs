@@ -68,7 +68,7 @@ impl Engine {
             return None;
         }
         subflow.dialer.redial.trusts_refusals = result != PathLoss::Refused.into();
-        self.finish_dial_back(now, id, result == DialFailure::EphemeralPort)
+        self.finish_dial_back(now, id, result == DialFailure::TestAnswered)
     }
 
     pub(super) fn finish_dial_back(

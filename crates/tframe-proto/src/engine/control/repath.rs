@@ -7,7 +7,7 @@ use super::pings::remove_scope;
 use crate::connection::{FlowHealth, FlowPing, RepathStep};
 use crate::engine::Engine;
 use crate::engine::data::subflow::Subflow;
-use crate::engine::group::{Command, Directory, FlowPingEvent, Handoff, Target};
+use crate::engine::group::{Command, FlowPingEvent, Handoff, Target};
 use crate::event::SubflowId;
 use crate::path::{Envelope, FlowKey, Path, PathLoss};
 use crate::timeouts::{FLOW_PING_LIFETIME_NS, PROMPT_ANSWER_NS};
@@ -28,19 +28,9 @@ fn get_flow_health(subflow: &Subflow) -> Option<FlowHealth> {
     })
 }
 
-/// Returns the 4-tuple of a ping port, unless it is in use. These are the highest connection ports. Other dials
-/// start at the lowest, so the half-open entries of pings rarely concern them.
-fn find_ping_key(
-    directory: &Directory,
-    config: &Config,
-    address: SocketAddr,
-    port_index: u8,
-) -> Option<FlowKey> {
-    let ports = config.get_connection_ports();
-    let port = ports[ports.len() / 2..]
-        .iter()
-        .nth_back(port_index.into())?;
-    Some(FlowKey::new(remove_scope(address), *port)).filter(|&key| directory.is_key_free(key))
+fn get_ping_port(config: &Config, port_index: u8) -> Option<u16> {
+    let mut ports = config.get_connection_ports().iter().copied();
+    ports.nth_back(port_index.into())
 }
 
 impl Engine {
@@ -69,7 +59,13 @@ impl Engine {
             self.begin_outage(id);
         }
         let subflow = self.data.subflows.find(id)?;
-        let step = (subflow.dialer.repath).poll_step(now, health)?;
+        let mut step = (subflow.dialer.repath).poll_step(now, health)?;
+        if let RepathStep::Ping(port_index) = &mut step
+            && get_ping_port(&self.config, *port_index)
+                == Some(subflow.session.get_path()?.get_key().local_port)
+        {
+            *port_index = subflow.dialer.repath.skip_port();
+        }
         let can_replace =
             self.control.shutdown_deadline.is_none() && !subflow.session.is_peer_closing();
         let (address, is_starting) = (subflow.dialer.address, subflow.dialer.repath.is_starting());
@@ -129,16 +125,15 @@ impl Engine {
     ) -> Option<bool> {
         let token = (self.group).with_registry(|registry| registry.build_flow_ping(id))?;
         let mut directory = self.group.lock_directory();
-        if directory.port_marks.is_rationing(now, address) {
-            return None;
-        }
         let is_same = |ping: &FlowPing| ping.subflow == id && ping.port_index == port_index;
         let expires_at = now + FLOW_PING_LIFETIME_NS;
         if directory.flow_pings.find_ping(is_same).is_none() {
             if !directory.flow_pings.has_ping_room(id) {
                 return Some(false);
             }
-            let Some(key) = find_ping_key(&directory, &self.config, address, port_index) else {
+            let key = get_ping_port(&self.config, port_index)
+                .map(|port| FlowKey::new(remove_scope(address), port));
+            let Some(key) = key.filter(|&key| directory.is_key_free(key)) else {
                 return Some(true);
             };
             let sequence = self.control.secrets.draw_u64() as u32;

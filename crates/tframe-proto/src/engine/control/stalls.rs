@@ -59,7 +59,7 @@ impl Engine {
         let wait = &mut subflow.dialer.stall_wait;
         wait.is_testing = false;
         let path = subflow.session.get_path_mut()?;
-        if result != DialFailure::EphemeralPort
+        if result != DialFailure::TestAnswered
             || wait.get_start(now)? > started_at
             || path.get_receive_time() >= started_at
         {

@@ -210,7 +210,10 @@ impl Engine {
             return self.forward_packet(now, owner, packet, arrival_engine);
         }
         let is_listening_port = key.local_port == self.config.address.port();
-        if !is_listening_port && !self.config.dial_ports.contains(&key.local_port) {
+        if !is_listening_port
+            && !self.config.dial_ports.contains(&key.local_port)
+            && !(self.group.lock_directory().added_ports).contains(&key.local_port)
+        {
             self.counters.dropped_foreign += 1;
         } else if segment.has_flag(SYN | RST) && self.handle_claim_segment(now, segment) {
             self.flush_handoffs();

@@ -2,12 +2,15 @@
 
 use std::net::SocketAddr;
 
-use rustc_hash::FxHashMap;
+use hashlink::LinkedHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
-use crate::connection::{FlowPingTable, OfferTable, PingTable, PortMarkTable, RateLimit, Registry};
+use crate::connection::{FlowPingTable, OfferTable, PingTable, RateLimit, Registry};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
-use crate::timeouts::{MOVE_INTERVAL_NS, RATIONED_PROBE_GAP_NS, RATIONED_PROBE_TIMEOUT_NS};
+use crate::timeouts::{
+    HALF_OPEN_ENTRY_NS, MOVE_INTERVAL_NS, RATIONED_PROBE_GAP_NS, RATIONED_PROBE_TIMEOUT_NS,
+};
 use crate::{Config, Nanos, StreamId};
 
 /// With this many sessions in fallback, probes are rationed to spare the firewall's table.
@@ -24,7 +27,10 @@ pub struct Directory {
     pub fallback_count: usize,
     /// Until this time, `path_count` may include the paths that one engine has evicted together.
     pub evicting_until: Nanos,
-    pub port_marks: PortMarkTable,
+    /// The ports besides `Config::dial_ports` that may have carried a flow.
+    pub added_ports: FxHashSet<u16>,
+    /// How often the claim probes of each address have left a silent port, and when they last did, oldest first.
+    claim_rotations: LinkedHashMap<SocketAddr, (usize, Nanos), FxBuildHasher>,
     pub pings: PingTable,
     /// Each lossy flow that is left keeps its firewall entry for a while. With 800 hosts, this burst fits the table.
     pub move_limit: RateLimit<16, MOVE_INTERVAL_NS>,
@@ -47,7 +53,8 @@ impl Directory {
             path_count: 0,
             fallback_count: 0,
             evicting_until: 0,
-            port_marks: PortMarkTable::default(),
+            added_ports: FxHashSet::default(),
+            claim_rotations: LinkedHashMap::default(),
             pings: PingTable::default(),
             move_limit: RateLimit::default(),
             flow_pings: FlowPingTable::default(),
@@ -78,10 +85,36 @@ impl Directory {
     pub fn find_claim_key(&self, address: SocketAddr, config: &Config) -> Option<FlowKey> {
         let mut ports = config.dial_ports.clone();
         let start = (config.get_connection_ports().len()).min(ports.len().saturating_sub(2));
-        let count =
-            (self.port_marks.get_claim_rotation(address)).checked_rem(ports.len() - start)?;
+        let count = self
+            .get_claim_rotation(address)
+            .checked_rem(ports.len() - start)?;
         ports[start..].rotate_right(count);
         self.find_probe_key(address, &ports)
+    }
+
+    fn get_claim_rotation(&self, address: SocketAddr) -> usize {
+        self.claim_rotations
+            .get(&address)
+            .map_or(0, |entry| entry.0)
+    }
+
+    pub fn rotate_claim_port(&mut self, now: Nanos, address: SocketAddr) {
+        let count = self.get_claim_rotation(address) + 1;
+        let rotations = &mut self.claim_rotations;
+        while (rotations.front()).is_some_and(|(_, entry)| now >= entry.1 + HALF_OPEN_ENTRY_NS) {
+            rotations.pop_front();
+        }
+        rotations.insert(address, (count, now));
+    }
+
+    pub fn add_stream(&mut self, key: FlowKey) {
+        *self.streams.entry(key).or_default() += 1;
+    }
+
+    pub fn remove_stream(&mut self, key: FlowKey) {
+        if let Some(count @ 2..) = self.streams.remove(&key) {
+            self.streams.insert(key, count - 1);
+        }
     }
 
     pub fn allocate_stream(&mut self) -> StreamId {

@@ -302,7 +302,8 @@ fn reconnects_leave_no_extra_subflows_behind() {
             .each_ref()
             .map(|engine| engine.list_peers().len())
     };
-    assert!(count_subflows(&pair).iter().all(|&count| count < 10));
+    // The primary subflow, the open extra one, and one for each round of 1.1 s within `EXTRA_LINGER_NS`.
+    assert!(count_subflows(&pair).iter().all(|&count| count <= 11));
     pair.run(2 * crate::timeouts::FORGET_NS);
     assert_eq!(count_subflows(&pair), [1, 1]);
 }

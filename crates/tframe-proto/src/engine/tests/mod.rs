@@ -194,7 +194,9 @@ impl Pair {
                 let Some(other_side) = (0..2).find(|&other| remote == get_address(other)) else {
                     return;
                 };
-                let source = SocketAddr::new(get_address(side).ip(), local_port.unwrap_or(50_000));
+                let new_port = 50_000 + stream.0 as u16 % 10_000;
+                let source =
+                    SocketAddr::new(get_address(side).ip(), local_port.unwrap_or(new_port));
                 let accepted = self.engines[other_side].accept_stream(
                     self.now,
                     source,

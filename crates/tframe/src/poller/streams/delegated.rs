@@ -10,22 +10,22 @@ use rustc_hash::FxHashMap;
 use rustix::event::epoll;
 use tframe_proto::{Engine, Nanos, StreamId};
 
-use super::Streams;
+use super::{Dial, Streams};
 
-/// The arguments of [`Streams::connect`] that the daemon's interface carries.
+/// A stream, and the arguments of `Ports::connect_stream` that the daemon's interface carries.
 type DialRequest = (StreamId, SocketAddr, Option<u16>);
 
 #[derive(Default)]
 pub(super) struct DelegatedDials {
     unsent: VecDeque<DialRequest>,
-    /// The remote address of each dial whose socket the engine waits for.
-    pending: FxHashMap<StreamId, SocketAddr>,
+    /// Each dial whose socket the engine waits for.
+    pending: FxHashMap<StreamId, Dial>,
 }
 
 impl DelegatedDials {
-    pub(super) fn request_dial(&mut self, request: DialRequest) {
-        self.pending.insert(request.0, request.1);
-        self.unsent.push_back(request);
+    pub(super) fn request_dial(&mut self, id: StreamId, dial: Dial, local_port: Option<u16>) {
+        self.unsent.push_back((id, dial.0, local_port));
+        self.pending.insert(id, dial);
     }
 
     pub(super) fn cancel_dial(&mut self, id: StreamId) {
@@ -70,22 +70,27 @@ impl Streams {
         Ok(())
     }
 
+    /// `sockets` are the connecting one, and that of its port if the port is new.
     pub(crate) fn add_dialled(
         &mut self,
         now: Nanos,
         engine: &mut Engine,
         id: StreamId,
-        socket: Option<OwnedFd>,
+        sockets: [Option<OwnedFd>; 2],
         is_refused: bool,
     ) -> io::Result<()> {
-        let remote = self.delegated.get_or_insert_default().pending.remove(&id);
-        match (
+        let dial = self.delegated.get_or_insert_default().pending.remove(&id);
+        let [socket, port_socket] = sockets.map(|socket| {
             socket
                 .map(|socket| self.ports.adopt_stream(socket))
-                .transpose()?,
-            remote,
-        ) {
-            (Some(socket), Some(_)) => self.insert_socket(now, engine, id, socket, remote),
+                .transpose()
+        });
+        let (socket, port_socket) = (socket?, port_socket?);
+        match (socket, dial) {
+            (Some(socket), Some(dial)) => {
+                let dial = self.replace_dial_port(dial, port_socket);
+                self.insert_socket(now, engine, id, socket, Some(dial))
+            }
             (Some(socket), None) => tframe_io::close_stream(socket, tframe_proto::CloseMode::Reset),
             (None, Some(_)) => engine.handle_stream_closed(now, id, is_refused),
             (None, None) => {}

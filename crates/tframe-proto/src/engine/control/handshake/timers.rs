@@ -44,7 +44,14 @@ impl Engine {
                 {
                     flow.postpone_stall(now + MAX_STALL_CHECK_NS);
                 }
-                opening.handshake.handle_timer(now)
+                let result = opening.handshake.handle_timer(now);
+                if result == Err(PathLoss::Stalled.into())
+                    && opening.dial.is_some_and(|dial| dial.plan.defers_hello)
+                {
+                    self.begin_exchange(now, index);
+                    return;
+                }
+                result
             }
             Entry::Closing(closing) if now >= closing.get_deadline() => {
                 Err(PathLoss::Stalled.into())
