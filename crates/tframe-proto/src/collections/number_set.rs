@@ -27,6 +27,7 @@ impl NumberSet {
     }
 
     /// Returns the number after the highest one.
+    #[inline(always)]
     pub fn get_end(&self) -> u64 {
         self.run.end
     }
@@ -70,6 +71,16 @@ impl NumberSet {
             self.run.end = self.run.end.max(numbers.end);
         } else {
             self.update_merged(|set| set.insert(numbers));
+        }
+    }
+
+    #[inline(always)]
+    pub fn insert_number(&mut self, number: u64) {
+        if number == self.run.end {
+            self.run.end += 1;
+        } else if !self.run.contains(&number) {
+            std::hint::cold_path();
+            self.insert(number..number + 1);
         }
     }
 

@@ -92,7 +92,20 @@ impl<T> NumberTable<T> {
     #[inline(always)]
     fn advance_window(&mut self) {
         self.window.start += 1;
-        while !self.window.is_empty() && self.slots[self.get_index(self.window.start)].is_none() {
+        if self.is_first_slot_empty() {
+            self.skip_empty_slots();
+        }
+    }
+
+    #[inline(always)]
+    fn is_first_slot_empty(&self) -> bool {
+        self.window.start != self.window.end
+            && self.slots[self.get_index(self.window.start)].is_none()
+    }
+
+    #[inline(never)]
+    fn skip_empty_slots(&mut self) {
+        while self.is_first_slot_empty() {
             self.window.start += 1;
         }
     }

@@ -77,6 +77,13 @@ impl RangeSet {
         }
     }
 
+    /// Like `insert` for the `count` values after the prefix, while there is no other range.
+    #[inline(always)]
+    pub fn extend_prefix(&mut self, count: u64) {
+        debug_assert!(self.ranges.is_empty());
+        self.prefix_end += count;
+    }
+
     pub fn remove(&mut self, value: u64) {
         if value < self.prefix_end {
             let rest = value + 1..std::mem::replace(&mut self.prefix_end, value);

@@ -122,6 +122,12 @@ impl RecordStore {
     /// Begins a record with one reference.
     #[inline(always)]
     pub fn allocate(&mut self, ack_policy: AckPolicy) -> RecordId {
+        self.begin_record(ack_policy).0
+    }
+
+    /// Like `allocate`, and returns the record too.
+    #[inline(always)]
+    pub fn begin_record(&mut self, ack_policy: AckPolicy) -> (RecordId, &mut StoredRecord) {
         let index = self.free.pop().unwrap_or_else(|| {
             std::hint::cold_path();
             let record = StoredRecord::new(Vec::new(), self.first_generation, ack_policy);
@@ -143,10 +149,8 @@ impl RecordStore {
             record,
             StoredRecord::new(bytes, record.generation, ack_policy),
         ));
-        RecordId {
-            index,
-            generation: record.generation,
-        }
+        let generation = record.generation;
+        (RecordId { index, generation }, record)
     }
 
     #[inline(always)]
@@ -154,19 +158,17 @@ impl RecordStore {
         self.release_after(id, |_| {});
     }
 
+    /// Calls `update`, and then releases one reference.
     #[inline(always)]
-    fn release_after(&mut self, id: RecordId, update: impl FnOnce(&mut StoredRecord)) {
+    pub fn release_after(&mut self, id: RecordId, update: impl FnOnce(&mut StoredRecord)) {
         let record = &mut self[id];
         update(record);
         record.reference_count -= 1;
         if record.reference_count == 0 {
             record.generation = NonZeroU32::new(id.generation.get().wrapping_add(GENERATION_STEP))
-                .unwrap_or(NonZeroU32::MAX);
+                .expect("the low byte of a generation is not zero");
             // The next message is written here, and the buffer has often left the cache since its transmission.
-            let start = record.bytes.as_ptr();
-            for offset in (0..PREFETCH_BYTES).step_by(64) {
-                branches::prefetch_write_data::<u8, 0>(start.wrapping_add(offset));
-            }
+            super::prefetch_bytes(record.bytes.as_ptr(), PREFETCH_BYTES);
             self.free.push(id.index);
         }
     }

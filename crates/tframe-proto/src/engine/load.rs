@@ -160,11 +160,6 @@ impl LoadMeter {
         }
     }
 
-    #[inline(always)]
-    pub fn prefetch_subflow(&self, index: u32) {
-        crate::collections::prefetch_element(&self.subflows, index as usize);
-    }
-
     /// Ages all loads up to `now`.
     pub fn advance_time(&mut self, now: Nanos) {
         let elapsed_ns = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));

@@ -79,12 +79,24 @@ impl Receiver {
     #[inline(always)]
     pub fn add_arrival(&mut self, range: Range<u64>, ack_deadline: Nanos, sack_deadline: Nanos) {
         self.received.insert(range.clone());
-        self.request_ack(ack_deadline);
+        self.schedule_ack(ack_deadline);
         if range.end != self.get_position() {
             std::hint::cold_path();
             self.report_block(range.start);
             self.request_ack(sack_deadline);
         }
+    }
+
+    /// Like `add_arrival` for the `length` bytes at the cumulative position, while `is_in_order`.
+    #[inline(always)]
+    pub fn add_next_arrival(&mut self, length: usize, ack_deadline: Nanos) {
+        self.received.extend_prefix(length as u64);
+        self.schedule_ack(ack_deadline);
+    }
+
+    #[inline(always)]
+    fn schedule_ack(&mut self, deadline: Nanos) {
+        self.request_ack(deadline);
         if self.get_position() - self.reported_position >= ACK_THRESHOLD_BYTES {
             self.request_ack(0);
         }

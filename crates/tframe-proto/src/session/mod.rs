@@ -40,7 +40,7 @@ pub use fair_queue::FairQueue;
 pub use inbox::Arrival;
 pub use incoming::{Announcement, WaitingSummary};
 pub use outbox::BurstLimit;
-pub use outgoing::{Cancellation, Confirmation, ConfirmedBody, Failure, Submission, Ticket};
+pub use outgoing::{Cancellation, ConfirmationLog, Failure, Submission, Ticket};
 pub use reassembly::Reassembly;
 pub use reply_budget::{ReplyBudget, is_budgeted_reply};
 pub use send_usage::SendUsage;

@@ -1,6 +1,7 @@
 //! One accepted send, from its submission to its outcome.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -8,9 +9,10 @@ use super::budget::Charge;
 use super::lease::Lease;
 use super::long_message::LongMessage;
 use crate::Nanos;
-use crate::collections::{RecordId, RecordStore};
-use crate::event::{Delivery, FailureReason};
+use crate::collections::{RecordId, RecordStore, StoredRecord};
+use crate::event::{Delivery, FailureReason, PeerIdentity};
 use crate::limits::SHORT_MESSAGE_BYTES;
+use crate::stats::{Counters, LatencyRecorder, SLOW_MESSAGE_NS, SlowMessage};
 use crate::timeouts::compute_reply_deadline;
 use crate::wire::frame::Role;
 
@@ -105,34 +107,51 @@ pub struct Failure {
     pub delivery: Delivery,
 }
 
-/// What a receipt or a reply has confirmed.
-#[derive(Clone, Copy)]
-pub enum ConfirmedBody {
-    /// A request whose receipt had arrived before.
-    Repeated,
-    Long,
-    /// A short message whose receipt gives no latency sample.
-    Unsampled,
-    /// A short reply, whose receipt is delayed on purpose.
-    Reply,
-    /// The times are those of its record, which may be freed by now.
-    Short {
-        first_sent_at: Option<Nanos>,
-        last_sent_at: Nanos,
-        acknowledged_at: Nanos,
-        length: u16,
-    },
-}
-
 /// A sent message that the receiving application has.
 #[derive(Clone, Copy)]
 pub struct Confirmation {
     pub ticket: Ticket,
     /// A call has its outcome only with the reply.
     pub is_call: bool,
-    pub accepted_at: Nanos,
     pub deadline: Nanos,
-    pub body: ConfirmedBody,
+}
+
+/// The statistics that one peer's confirmations at `now` add to.
+pub struct ConfirmationLog<'a> {
+    pub now: Nanos,
+    pub peer: &'a Option<Arc<PeerIdentity>>,
+    pub latencies: &'a mut LatencyRecorder,
+    pub counters: &'a mut Counters,
+}
+
+/// Keeps the times of a short message of `length` bytes in `record` that is confirmed at `now`.
+#[cold]
+fn record_slow_message(
+    now: Nanos,
+    (accepted_at, length): (Nanos, u16),
+    record: &StoredRecord,
+    peer: &Option<Arc<PeerIdentity>>,
+    latencies: &mut LatencyRecorder,
+) {
+    let Some(peer) = peer
+        .as_ref()
+        .filter(|_| latencies.accepts_slow_message(now))
+    else {
+        return;
+    };
+    let (first_sent_at, last_sent_at) = (record.first_sent_at.unwrap_or(now), record.last_sent_at);
+    let acknowledged_at = Some(record.acknowledged_at).filter(|&time| time != Nanos::MAX);
+    latencies.add_slow_message(SlowMessage {
+        peer: peer.clone(),
+        length: length.into(),
+        confirmed_at: now,
+        send_queue_ns: first_sent_at.saturating_sub(accepted_at),
+        retransmission_ns: last_sent_at.saturating_sub(first_sent_at),
+        network_ns: acknowledged_at.map_or(0, |time| time.saturating_sub(last_sent_at)),
+        reader_ns: acknowledged_at.map_or(0, |time| now.saturating_sub(time)),
+        network_and_reader_ns: (acknowledged_at.is_none())
+            .then(|| now.saturating_sub(last_sent_at)),
+    });
 }
 
 pub enum Body {
@@ -157,11 +176,16 @@ impl Body {
             record, ref frame, ..
         } = *self
         {
-            if records[record].first_sent_at.is_none() {
-                std::hint::cold_path();
-                records[record].bytes[frame.start.into()..frame.end.into()].fill(0);
-            }
-            records.release(record);
+            records.release_after(
+                record,
+                #[inline(always)]
+                |record| {
+                    if record.first_sent_at.is_none() {
+                        std::hint::cold_path();
+                        record.bytes[frame.start.into()..frame.end.into()].fill(0);
+                    }
+                },
+            );
         }
     }
 
@@ -238,40 +262,36 @@ impl Outgoing {
 
     /// Releases the body, which the caller must then replace or drop.
     #[inline(always)]
-    pub fn confirm(&self, records: &mut RecordStore) -> Confirmation {
-        let submission = &self.submission;
-        let body = if let Body::Inline { record, length, .. } = self.body {
-            let record = &records[record];
-            let body = if usize::from(length) > SHORT_MESSAGE_BYTES {
-                ConfirmedBody::Long
+    pub fn confirm(&self, records: &mut RecordStore, log: ConfirmationLog<'_>) -> Confirmation {
+        let (submission, latencies) = (&self.submission, log.latencies);
+        let latency = log.now.saturating_sub(submission.accepted_at);
+        if let Body::Inline { record, length, .. } = self.body {
+            if usize::from(length) > SHORT_MESSAGE_BYTES {
+                std::hint::cold_path();
+                latencies.long.add_sample(latency);
             } else if submission.is_reply() {
-                ConfirmedBody::Reply
+                // Its receipt is delayed on purpose.
+                latencies.reply.add_sample(latency);
             } else {
-                ConfirmedBody::Short {
-                    first_sent_at: record.first_sent_at,
-                    last_sent_at: record.last_sent_at,
-                    acknowledged_at: record.acknowledged_at,
-                    length,
+                latencies.short.add_sample(latency);
+                if latency > SLOW_MESSAGE_NS {
+                    let message = (submission.accepted_at, length);
+                    record_slow_message(log.now, message, &records[record], log.peer, latencies);
                 }
-            };
-            self.body.release(records);
-            body
-        } else {
-            std::hint::cold_path();
-            match &self.body {
-                Body::Delivered => ConfirmedBody::Repeated,
-                Body::Withheld(data) if data.len() <= SHORT_MESSAGE_BYTES => {
-                    ConfirmedBody::Unsampled
-                }
-                _ => ConfirmedBody::Long,
             }
-        };
+            log.counters.messages_confirmed += 1;
+            self.body.release(records);
+        } else if !matches!(self.body, Body::Delivered) {
+            std::hint::cold_path();
+            log.counters.messages_confirmed += 1;
+            if !matches!(&self.body, Body::Withheld(data) if data.len() <= SHORT_MESSAGE_BYTES) {
+                latencies.long.add_sample(latency);
+            }
+        }
         Confirmation {
             ticket: submission.ticket,
             is_call: submission.is_call(),
-            accepted_at: submission.accepted_at,
             deadline: submission.deadline,
-            body,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// Every session may have this many ranges per set.
-const MIN_RANGES: usize = 256;
+pub const MIN_RANGES: usize = 256;
 /// The sessions of one budget share this many further ones.
 const SHARED_RANGES: usize = 1 << 18;
 

@@ -30,18 +30,31 @@ impl SendUsage {
         self.0[usize::from(is_reply)][usize::from(is_long)]
     }
 
+    /// Returns the total in which a message counts, and its amount. A branch is cheaper than a computed index.
+    #[inline(always)]
+    fn select_total(&mut self, length: usize, is_reply: bool) -> (&mut usize, usize) {
+        let [short, long] = &mut self.0[usize::from(is_reply)];
+        match measure_message(length) {
+            (false, amount) => (short, amount),
+            (true, amount) => {
+                std::hint::cold_path();
+                (long, amount)
+            }
+        }
+    }
+
     /// Counts a message of `length` bytes.
     #[inline(always)]
     pub fn add_message(&mut self, length: usize, is_reply: bool) {
-        let (is_long, amount) = measure_message(length);
-        self.0[usize::from(is_reply)][usize::from(is_long)] += amount;
+        let (total, amount) = self.select_total(length, is_reply);
+        *total += amount;
     }
 
     /// Reverses [`add_message`](Self::add_message).
     #[inline(always)]
     pub fn remove_message(&mut self, length: usize, is_reply: bool) {
-        let (is_long, amount) = measure_message(length);
-        self.0[usize::from(is_reply)][usize::from(is_long)] -= amount;
+        let (total, amount) = self.select_total(length, is_reply);
+        *total -= amount;
     }
 
     /// Returns a number of short messages such that `has_room` holds while the peer's and the total

@@ -3,6 +3,8 @@
 //! One word, `steady_until`, replaces the tests for every other kind of work and all their deadlines. The general
 //! transmission sets it, and any access outside the short-message path clears it. Debug builds verify it at each use.
 
+use super::outbox::update_reply_policy;
+use super::send::append_frames;
 use super::state::Session;
 use crate::Nanos;
 use crate::collections::RecordStore;
@@ -41,7 +43,7 @@ impl Session {
             && !self.lease.has_untimed_reading()
             && !self.is_resync_due()
             && !self.announcements.has_deferred()
-            && !self.is_peer_closing()
+            && self.drain.accepts_submission(false)
             && self.failed_replies.is_empty()
     }
 
@@ -81,17 +83,17 @@ impl Session {
         if flow.is_window_low(Class::Short) {
             return None;
         }
-        let id = if self.outbox.has_unsent_records() {
+        let (id, record) = if self.outbox.has_unsent_records() {
             let id = self.outbox.take_sole_record(now, flow)?;
+            let record = &mut records[id];
+            update_reply_policy(now, record, flow);
             writer.record_short_messages();
-            super::outbox::update_reply_policy(now, &mut records[id], flow);
-            id
+            (id, record)
         } else {
-            records.allocate(self.inbox.get_due_policy(now, false)?)
+            records.begin_record(self.inbox.get_due_policy(now, false)?)
         };
-        let record = &mut records[id];
-        super::send::append_frames(now, &mut self.inbox, &mut self.lease, record, capacity);
-        flow.send_record(now, (id, record), Class::Short, key, writer);
+        append_frames(now, &mut self.inbox, &mut self.lease, record, capacity);
+        flow.write_record(now, (id, record), Class::Short, key, writer);
         (self.inbox.get_due_policy(now, false).is_none()).then_some(())
     }
 }

@@ -57,6 +57,13 @@ impl<'a> PlainSegment<'a> {
         })
     }
 
+    /// Returns whether `packet` has `window`, if it is such a segment.
+    #[inline(always)]
+    pub(crate) fn has_window(packet: &[u8], window: u16) -> bool {
+        (packet.first_chunk::<HEADER_BYTES>())
+            .is_some_and(|header| header[34..36] == window.to_be_bytes())
+    }
+
     #[inline(always)]
     fn read_field<const N: usize>(&self, offset: usize) -> [u8; N] {
         *self.header[offset..]
@@ -103,37 +110,46 @@ impl<'a> PlainSegment<'a> {
 }
 
 /// The headers of one flow's plain segments with timestamps.
-#[derive(Clone, Copy)]
-pub struct HeaderTemplate([u8; HEADER_BYTES + TIMESTAMP_OPTION_BYTES]);
+pub struct HeaderTemplate {
+    /// Those of the last packet.
+    headers: [u8; HEADER_BYTES + TIMESTAMP_OPTION_BYTES],
+    /// The sums of the IP header and of the TCP pseudo-header, without payload and identification.
+    ip_sum: u16,
+    tcp_sum: u16,
+}
 
 impl HeaderTemplate {
     /// Takes the `headers` of a packet without payload whose identification is 0, if they have that layout.
     pub fn new(headers: &[u8]) -> Option<Self> {
-        headers.try_into().ok().map(Self)
+        let read_sum = |offset: usize| u16::from_be_bytes([headers[offset], headers[offset + 1]]);
+        Some(Self {
+            headers: headers.try_into().ok()?,
+            ip_sum: !read_sum(10),
+            tcp_sum: read_sum(36),
+        })
     }
 
     /// Returns the headers with these fields, and with both checksum fields updated as in RFC 1624.
     #[inline(always)]
     pub fn build_headers(
-        &self,
+        &mut self,
         payload_length: u16,
         identification: u16,
         [sequence, acknowledgment, timestamp, timestamp_echo]: [u32; 4],
-    ) -> [u8; HEADER_BYTES + TIMESTAMP_OPTION_BYTES] {
-        let read_sum = |offset: usize| u16::from_be_bytes([self.0[offset], self.0[offset + 1]]);
+    ) -> &[u8] {
         let add_words = |left: u16, right: u16| {
             let (sum, has_carry) = left.overflowing_add(right);
             sum + u16::from(has_carry)
         };
-        let mut headers = self.0;
+        let headers = &mut self.headers;
         for (offset, value) in [
-            (2, self.0.len() as u16 + payload_length),
+            (2, headers.len() as u16 + payload_length),
             (4, identification),
             (
                 10,
-                !add_words(add_words(!read_sum(10), payload_length), identification),
+                !add_words(add_words(self.ip_sum, payload_length), identification),
             ),
-            (36, add_words(read_sum(36), payload_length)),
+            (36, add_words(self.tcp_sum, payload_length)),
         ] {
             headers[offset..][..2].copy_from_slice(&value.to_be_bytes());
         }
@@ -162,7 +178,7 @@ mod tests {
             identification: u16,
             length in 0..9000_u16,
         ) {
-            let template = HeaderTemplate::new(&build_headers(addresses, 0, 0, [7; 4])).unwrap();
+            let mut template = HeaderTemplate::new(&build_headers(addresses, 0, 0, [7; 4])).unwrap();
             assert_eq!(
                 template.build_headers(length, identification, words)[..],
                 build_headers(addresses, length, identification, words)

@@ -5,17 +5,33 @@
 //! the following ones has a step of its chain prefetched.
 
 use super::handler::{Handler, Recipient};
-use crate::collections::{Ipv4Key, prefetch_value};
+use crate::collections::Ipv4Key;
 use crate::engine::{Engine, Route};
 use crate::wire::packet::Segment;
 use crate::{Nanos, ReceivedPacket};
 
 /// A packet is processed when this many are in the pipeline.
 const PIPELINE_LENGTH: usize = 8;
-/// After how many further packets a subflow's queues and its oldest record are prefetched.
+/// After how many further packets a subflow's queues and a sealed flow's keys are prefetched.
 const QUEUE_STAGE: usize = 4;
-const RECORD_STAGE: usize = 6;
+const KEY_STAGE: usize = 6;
 const NO_SUBFLOW: u32 = u32::MAX;
+
+struct Entry<'a> {
+    packet: ReceivedPacket<'a>,
+    /// That of the packet's subflow.
+    index: u32,
+    /// The same, or `NO_SUBFLOW` if it repeats the previous packet's.
+    new_index: u32,
+}
+
+impl Entry<'_> {
+    const EMPTY: Self = Self {
+        packet: (&[], false, 0),
+        index: NO_SUBFLOW,
+        new_index: NO_SUBFLOW,
+    };
+}
 
 impl Engine {
     /// Like [`handle_packet`](Self::handle_packet) for each of `packets`, and faster.
@@ -35,49 +51,54 @@ impl Engine {
             handler,
             read_clock,
         };
-        let mut pipeline: [ReceivedPacket<'a>; PIPELINE_LENGTH] = Default::default();
-        let mut indices = [NO_SUBFLOW; PIPELINE_LENGTH];
-        // The same, without those that repeat the previous packet's.
-        let mut new_indices = [NO_SUBFLOW; PIPELINE_LENGTH];
-        let mut count = 0_usize;
+        let (is_queued, is_sealed) = (
+            recipient.handler.is_none(),
+            self.config.authenticator.is_some(),
+        );
+        let mut pipeline = [Entry::EMPTY; PIPELINE_LENGTH];
+        let (mut count, mut previous_index) = (0_usize, NO_SUBFLOW);
         for packet in packets {
             let get_slot = |age| count.wrapping_sub(age) % PIPELINE_LENGTH;
             let index = self.find_subflow_index(packet.0);
-            (
-                pipeline[get_slot(0)],
-                indices[get_slot(0)],
-                new_indices[get_slot(0)],
-            ) = (packet, index, NO_SUBFLOW);
-            if index != indices[get_slot(1)]
-                && let Some(subflow) = self.data.subflows.get(index)
-            {
-                new_indices[get_slot(0)] = index;
-                prefetch_value(subflow);
-                self.balancer.meter.prefetch_subflow(index);
+            let new_index = if index == previous_index {
+                NO_SUBFLOW
+            } else {
+                index
+            };
+            pipeline[get_slot(0)] = Entry {
+                packet,
+                index,
+                new_index,
+            };
+            previous_index = index;
+            if let Some(subflow) = self.data.subflows.get(new_index) {
+                subflow.prefetch_hot_fields();
                 self.delivery.send_budget.prefetch_usage(index);
+                self.data.timers.prefetch_key(index);
             }
-            self.prefetch_queues(
-                new_indices[get_slot(QUEUE_STAGE)],
-                recipient.handler.is_none(),
-            );
-            self.prefetch_record(new_indices[get_slot(RECORD_STAGE)]);
-            let slot = get_slot(PIPELINE_LENGTH - 1);
+            self.prefetch_queues(pipeline[get_slot(QUEUE_STAGE)].new_index, is_queued);
+            if is_sealed {
+                self.prefetch_keys(pipeline[get_slot(KEY_STAGE)].new_index);
+            }
+            let oldest = &pipeline[get_slot(PIPELINE_LENGTH - 1)];
             count += 1;
             if count >= PIPELINE_LENGTH {
-                self.receive_subflow_packet(now, indices[slot], &pipeline[slot], &mut recipient);
+                self.receive_subflow_packet(now, oldest.index, &oldest.packet, &mut recipient);
             }
         }
         // An engine that keeps up has batches of a few packets, which all end before these stages.
-        for position in count.saturating_sub(QUEUE_STAGE)..count {
-            let index = new_indices[position % PIPELINE_LENGTH];
-            self.prefetch_queues(index, recipient.handler.is_none());
+        let iter_last = |length| {
+            (count.saturating_sub(length)..count)
+                .map(|position| &pipeline[position % PIPELINE_LENGTH])
+        };
+        for entry in iter_last(QUEUE_STAGE) {
+            self.prefetch_queues(entry.new_index, is_queued);
         }
-        for position in count.saturating_sub(RECORD_STAGE)..count {
-            self.prefetch_record(new_indices[position % PIPELINE_LENGTH]);
+        if is_sealed {
+            iter_last(KEY_STAGE).for_each(|entry| self.prefetch_keys(entry.new_index));
         }
-        for position in count.saturating_sub(PIPELINE_LENGTH - 1)..count {
-            let slot = position % PIPELINE_LENGTH;
-            self.receive_subflow_packet(now, indices[slot], &pipeline[slot], &mut recipient);
+        for entry in iter_last(PIPELINE_LENGTH - 1) {
+            self.receive_subflow_packet(now, entry.index, &entry.packet, &mut recipient);
         }
     }
 
@@ -85,7 +106,7 @@ impl Engine {
     #[inline(always)]
     fn prefetch_queues(&self, index: u32, is_queued: bool) {
         if let Some(subflow) = self.data.subflows.get(index) {
-            subflow.session.prefetch_queues();
+            subflow.session.prefetch_queues(&self.data.records);
             if is_queued {
                 subflow.prefetch_identity();
                 self.delivery.events.get_inbound().prefetch_peer(index);
@@ -93,10 +114,10 @@ impl Engine {
         }
     }
 
-    #[inline(always)]
-    fn prefetch_record(&self, index: u32) {
+    #[inline(never)]
+    fn prefetch_keys(&self, index: u32) {
         if let Some(flow) = self.data.get_flow(index) {
-            flow.prefetch_first_record(&self.data.records);
+            flow.prefetch_keys();
         }
     }
 

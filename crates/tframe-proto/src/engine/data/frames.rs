@@ -1,6 +1,6 @@
 //! Passing a subflow's records to its session, and turning the results into events.
 
-use std::mem::ManuallyDrop;
+use std::ops::Range;
 
 use super::handler::{Handler, MessageView, Recipient};
 use super::subflow::Validity;
@@ -9,11 +9,7 @@ use crate::congestion::LinkState;
 use crate::engine::Engine;
 use crate::event::{Event, MessageId, PathKind, PeerEvent};
 use crate::path::{Cursor, Flow, MAX_SHORT_RECORD_BYTES, Path, PathLoss};
-use crate::session::{
-    Announcement, Arrival, Confirmation, ConfirmedBody, Phase, QueueTimes, Ticket,
-};
-use crate::stats::{SLOW_MESSAGE_NS, SlowMessage};
-
+use crate::session::{Announcement, ConfirmationLog, Phase, QueueTimes};
 use crate::wire::frame::{Frame, MESSAGE, PROBE, RECEIPT, REPLY, REQUEST, Reader, Role};
 use crate::wire::packet::Segment;
 use crate::wire::record::AckPolicy;
@@ -91,7 +87,7 @@ impl Engine {
     }
 
     /// Processes records of a ready subflow's path.
-    #[inline(never)]
+    #[inline(always)]
     pub(crate) fn handle_records(
         &mut self,
         now: Nanos,
@@ -99,134 +95,171 @@ impl Engine {
         cursor: Cursor<'_>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Result<(), PathLoss> {
-        self.read_records::<false>(now, index, cursor, recipient)
+        self.read_records(now, index, cursor, false, recipient)
     }
 
-    #[inline(always)]
-    pub(crate) fn read_records<const IS_FAST_PATH: bool>(
-        &mut self,
-        now: Nanos,
-        index: u32,
-        cursor: Cursor<'_>,
-        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
-    ) -> Result<(), PathLoss> {
-        self.run_record_loop::<IS_FAST_PATH>(now, index, cursor, None, recipient)
-    }
-
-    /// A separate copy of the loop, so that the one for checksums has no cipher and no buffer.
     #[inline(never)]
-    fn read_sealed_records<const IS_FAST_PATH: bool>(
-        &mut self,
-        now: Nanos,
-        index: u32,
-        cursor: Cursor<'_>,
-        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
-    ) -> Result<(), PathLoss> {
-        let mut buffer = std::mem::take(&mut self.data.plaintext_buffer);
-        let result =
-            self.run_record_loop::<IS_FAST_PATH>(now, index, cursor, Some(&mut buffer), recipient);
-        self.data.plaintext_buffer = buffer;
-        result
-    }
-
-    #[inline(always)]
-    fn run_record_loop<const IS_FAST_PATH: bool>(
+    pub(crate) fn read_records(
         &mut self,
         now: Nanos,
         index: u32,
         mut cursor: Cursor<'_>,
-        mut plaintext_buffer: Option<&mut Vec<u8>>,
+        is_fast_path: bool,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Result<(), PathLoss> {
-        while !cursor.bytes.is_empty()
-            && let Some(path) = self
-                .data
-                .subflows
-                .get_steady_mut(index)
-                .and_then(|subflow| subflow.session.get_path_mut())
+        let mut buffer = std::mem::take(&mut self.data.plaintext_buffer);
+        let mut result = Ok(());
+        while result.is_ok()
+            && !cursor.bytes.is_empty()
+            && let Some(subflow) = self.data.subflows.get_steady_mut(index)
+            && let Some(path) = subflow.session.get_path_mut()
+            && let Some(reader) =
+                (path.read_record(now, &mut cursor, Some(&mut buffer), &mut self.counters))
+                    .transpose()
         {
-            let buffer = plaintext_buffer.as_deref_mut();
-            let has_buffer = buffer.is_some();
-            let Some(mut reader) =
-                path.read_record(now, &mut cursor, buffer, &mut self.counters)?
-            else {
-                if has_buffer || !path.is_sealed() {
-                    break;
-                }
-                // A copy, so that `cursor` stays in registers.
-                let rest = Cursor { ..cursor };
-                return self.read_sealed_records::<IS_FAST_PATH>(now, index, rest, recipient);
+            result = reader.and_then(|reader| {
+                self.counters.records_fast_path += u64::from(is_fast_path);
+                self.counters.records_general_path += u64::from(!is_fast_path);
+                self.read_frames(now, index, reader, cursor.position, recipient)
+            });
+        }
+        self.data.plaintext_buffer = buffer;
+        result
+    }
+
+    /// Processes the frames of a record that ends at `position`.
+    #[inline(never)]
+    pub(super) fn read_frames(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        mut reader: Reader<'_>,
+        position: u64,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) -> Result<(), PathLoss> {
+        while let Some(&frame_type) = reader.0.first() {
+            let rest = match frame_type {
+                REPLY => self.read_message::<REPLY>(now, index, reader, recipient),
+                REQUEST => self.read_message::<REQUEST>(now, index, reader, recipient),
+                RECEIPT => self.read_receipt(now, index, reader, recipient),
+                _ => self.read_other_frame(now, index, reader, position, recipient)?,
             };
-            self.counters.records_fast_path += u64::from(IS_FAST_PATH);
-            self.counters.records_general_path += u64::from(!IS_FAST_PATH);
-            while let Some(&frame_type) = reader.0.split_off_first() {
-                let rest = match frame_type {
-                    REPLY => self.handle_short_frame::<REPLY>(now, index, reader, recipient),
-                    REQUEST => self.handle_short_frame::<REQUEST>(now, index, reader, recipient),
-                    MESSAGE => self.handle_short_frame::<MESSAGE>(now, index, reader, recipient),
-                    PROBE => self.handle_short_frame::<PROBE>(now, index, reader, recipient),
-                    RECEIPT => self.handle_short_frame::<RECEIPT>(now, index, reader, recipient),
-                    _ => Some(self.read_control_frame(
-                        now,
-                        index,
-                        frame_type,
-                        reader,
-                        cursor.position,
-                    )?),
-                };
-                let Some(rest) = rest else {
-                    return self.handle_control_frame(now, index, None, cursor.position);
-                };
-                reader = rest;
-            }
+            let Some(rest) = rest else {
+                return self.handle_control_frame(now, index, None, position);
+            };
+            reader = rest;
         }
         Ok(())
     }
 
-    /// Processes a message or a receipt, and returns the rest of its record unless the frame is invalid.
-    /// Each `FRAME_TYPE` is compiled separately, without the branches of the others.
+    /// Processes a frame that no call has, and returns the rest of its record unless the frame is invalid.
     #[inline(never)]
-    fn handle_short_frame<'a, const FRAME_TYPE: u8>(
+    fn read_other_frame<'a>(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        mut reader: Reader<'a>,
+        position: u64,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) -> Result<Option<Reader<'a>>, PathLoss> {
+        match reader.0.first() {
+            Some(&MESSAGE) => {
+                return Ok(self.read_message::<MESSAGE>(now, index, reader, recipient));
+            }
+            Some(&PROBE) => return Ok(self.read_message::<PROBE>(now, index, reader, recipient)),
+            _ => {}
+        }
+        match reader.read_frame() {
+            Some(Frame::Padding) => {}
+            frame => self.handle_control_frame(now, index, frame, position)?,
+        }
+        Ok(Some(reader))
+    }
+
+    /// Processes a message, and returns the rest of its record unless the frame is invalid. Each `FRAME_TYPE` is
+    /// compiled separately, without the branches of the others.
+    #[inline(never)]
+    fn read_message<'a, const FRAME_TYPE: u8>(
         &mut self,
         now: Nanos,
         index: u32,
         mut reader: Reader<'a>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Option<Reader<'a>> {
-        // These frames own nothing, and dropping a frame is a call.
-        match *ManuallyDrop::new(reader.read_frame_fields(FRAME_TYPE)?) {
-            Frame::Message { number, role, data } if data.len() <= MAX_SHORT_RECORD_BYTES => {
-                self.handle_message(now, index, number, role, data, recipient)
-            }
-            Frame::Receipt(ref numbers) => {
-                let mut numbers = numbers.clone();
-                while !numbers.is_empty()
-                    && let Some(subflow) = self.data.subflows.get_steady_mut(index)
-                    && let Some(run) = subflow.session.take_receipt_run(&mut numbers)
-                {
-                    self.handle_receipt(now, index, run, recipient)
-                }
-            }
-            _ => return None,
+        let (number, role, data) = reader.read_message::<FRAME_TYPE>()?;
+        if data.len() > MAX_SHORT_RECORD_BYTES {
+            return None;
+        }
+        self.handle_message(now, index, number, role, data, recipient);
+        Some(reader)
+    }
+
+    /// The same for a receipt.
+    #[inline(always)]
+    fn read_receipt<'a>(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        mut reader: Reader<'a>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) -> Option<Reader<'a>> {
+        let numbers = reader.read_receipt()?;
+        if numbers.end - numbers.start == 1 {
+            self.confirm_first(now, index, numbers, recipient);
+        } else {
+            self.handle_receipts(now, index, numbers, recipient);
         }
         Some(reader)
     }
 
-    /// Processes any other frame, and returns the rest of its record.
     #[inline(never)]
-    fn read_control_frame<'a>(
+    fn handle_receipts(
         &mut self,
         now: Nanos,
         index: u32,
-        frame_type: u8,
-        mut reader: Reader<'a>,
-        position: u64,
-    ) -> Result<Reader<'a>, PathLoss> {
-        match reader.read_frame_fields(frame_type) {
-            Some(Frame::Padding) => {}
-            frame => self.handle_control_frame(now, index, frame, position)?,
+        mut numbers: Range<u64>,
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) {
+        while !numbers.is_empty()
+            && let Some(subflow) = self.data.subflows.get_steady_mut(index)
+            && let Some(mut run) = subflow.session.take_receipt_run(&mut numbers)
+        {
+            while !run.is_empty()
+                && let Some(next_number) = self.confirm_first(now, index, run.clone(), recipient)
+            {
+                run.start = next_number;
+            }
         }
-        Ok(reader)
+    }
+
+    /// Returns whether a message of `length` bytes may be accepted. If not, it is dropped or refused.
+    #[inline(never)]
+    fn admit_message(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        number: u64,
+        role: Role,
+        length: usize,
+    ) -> bool {
+        let subflow = self.data.subflows.get_steady_mut(index);
+        if !subflow.is_some_and(|subflow| subflow.session.is_acceptable(number, &mut self.counters))
+        {
+            return false;
+        }
+        if length > self.config.limits.max_message_bytes {
+            self.refuse_oversized_message(index, number, role);
+            return false;
+        }
+        if !self.delivery.has_room(role, length) && !self.make_inbound_room(now, index, length) {
+            if let Some(subflow) = self.data.subflows.get_mut(index) {
+                let dropped_count =
+                    (subflow.session).handle_full_queue(now, number, role, &mut self.counters);
+                self.delivery.events.set_dropped_count(index, dropped_count);
+            }
+            return false;
+        }
+        true
     }
 
     #[inline(always)]
@@ -238,36 +271,27 @@ impl Engine {
         role: Role,
         data: &[u8],
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
-    ) {
+    ) -> Option<()> {
         self.bulk.link_state.record_short_message(now);
-        let Some(subflow) = self.data.subflows.get_steady_mut(index) else {
-            return;
-        };
-        if !subflow.session.is_acceptable(number, &mut self.counters) {
-            return;
-        }
-        if data.len() > self.config.limits.max_message_bytes {
-            return self.refuse_oversized_message(index, number, role);
-        }
-        // Replies are bounded by the calls that this endpoint has made.
-        if !matches!(role, Role::Reply { .. })
-            && !self.delivery.receive_budget.has_room(data.len(), 0)
-            && !self.make_inbound_room(now, index, data.len())
+        let mut subflow = self.data.subflows.get_steady_mut(index)?;
+        if !subflow.session.is_next_message(number)
+            || data.len() > self.config.limits.max_message_bytes
+            || !self.delivery.has_room(role, data.len())
         {
-            if let Some(subflow) = self.data.subflows.get_mut(index) {
-                let dropped_count =
-                    (subflow.session).handle_full_queue(now, number, role, &mut self.counters);
-                self.delivery.events.set_dropped_count(index, dropped_count);
-            }
-            return;
+            std::hint::cold_path();
+            (self.admit_message(now, index, number, role, data.len())).then_some(())?;
+            subflow = self.data.subflows.get_steady_mut(index)?;
         }
-        let Some((id, ticket)) = self.accept_message(now, index, number, role) else {
-            return;
-        };
+        let (id, ticket) = subflow.accept_message(
+            now,
+            (number, role),
+            &mut self.data.records,
+            &mut self.delivery.receive_budget,
+            (&mut self.latencies, &mut self.counters),
+        )?;
         if let Some(handler) = &mut recipient.handler
             && self.delivery.events.can_bypass()
             && ticket.is_none_or(|ticket| self.delivery.events.is_local(ticket))
-            && let Some(subflow) = self.data.subflows.get_steady_mut(index)
             && let time = (recipient.read_clock)()
             && self.delivery.lending.is_open(now, time)
             && let Some(Validity {
@@ -283,7 +307,7 @@ impl Engine {
                 .release(ticket.and_then(|ticket| ticket.charge));
             self.counters.messages_delivered += 1;
             if ticket.is_some() || !handler.defers_receipts() {
-                subflow.confirm_message(now, id);
+                (subflow.session).confirm_message(now, number, id.receipt_policy);
             }
             handler.handle_message(MessageView {
                 valid_until: ticket.map_or(valid_until, |_| Nanos::MAX),
@@ -300,12 +324,16 @@ impl Engine {
         } else {
             match ticket {
                 Some(ticket) => self.queue_reply(now, (recipient.read_clock)(), id, ticket, data),
-                None => {
-                    let data = self.data.arena.copy_bytes(data);
-                    self.queue_message(now, id, None, data)
-                }
+                None => self.queue_short_message(now, id, data),
             }
         }
+        Some(())
+    }
+
+    #[inline(never)]
+    fn queue_short_message(&mut self, now: Nanos, id: MessageId, data: &[u8]) {
+        let data = self.data.arena.copy_bytes(data);
+        self.queue_message(now, id, None, data)
     }
 
     #[cold]
@@ -321,133 +349,41 @@ impl Engine {
             .report_failures(failure, &mut self.counters);
     }
 
-    /// Accepts a message. If it is for the application, returns its identifier, and for a reply its
-    /// call's ticket.
+    /// Applies a receipt to the first open message in `numbers`, and returns the number after it.
     #[inline(always)]
-    fn accept_message(
+    fn confirm_first(
         &mut self,
         now: Nanos,
         index: u32,
-        number: u64,
-        role: Role,
-    ) -> Option<(MessageId, Option<Ticket>)> {
-        let subflow = self.data.subflows.get_steady_mut(index)?;
-        if matches!(role, Role::Reply { .. })
-            && !subflow.session.is_steady()
-            && subflow.held.has_dropped_replies()
-            && let Some(reply) =
-                subflow.accept_repeated_reply(number, role, &mut self.delivery.receive_budget)
-        {
-            return Some(reply);
-        }
-        Some(
-            match subflow
-                .session
-                .accept_message(now, number, role, &mut self.data.records)?
-            {
-                Arrival::OneWay { deadline_us } => (
-                    subflow.build_message_id(number, AckPolicy::Immediate, deadline_us),
-                    None,
-                ),
-                Arrival::Request { deadline_us } => (
-                    subflow.build_message_id(number, AckPolicy::Prompt, deadline_us),
-                    None,
-                ),
-                Arrival::Reply(call) => {
-                    let id = MessageId {
-                        call_deadline: call.deadline,
-                        ..subflow.build_message_id(number, AckPolicy::Delayed, 0)
-                    };
-                    self.record_confirmation(now, index, &call);
-                    (id, Some(call.ticket))
-                }
-            },
-        )
-    }
-
-    #[inline(always)]
-    fn handle_receipt(
-        &mut self,
-        now: Nanos,
-        index: u32,
-        mut numbers: std::ops::Range<u64>,
+        mut numbers: Range<u64>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
-    ) {
-        while !numbers.is_empty()
-            && let Some(subflow) = self.data.subflows.get_steady_mut(index)
-            && let Some(confirmation) = subflow
-                .session
-                .confirm_next(&mut numbers, &mut self.data.records)
-        {
-            let path = subflow
-                .session
-                .get_path()
-                .map_or(PathKind::Framed, Path::get_kind);
-            self.record_confirmation(now, index, &confirmation);
-            let ticket = confirmation.ticket;
-            let create_event = || Event::Confirmed {
-                tag: ticket.tag,
-                path,
-            };
-            match &mut recipient.handler {
-                _ if confirmation.is_call => {}
-                Some(handler)
-                    if self.delivery.events.can_bypass()
-                        && self.delivery.events.is_local(ticket) =>
-                {
-                    self.delivery.send_budget.release(ticket.charge);
-                    handler.handle_event(create_event());
-                }
-                _ => self.delivery.events.report_outcome(ticket, create_event()),
+    ) -> Option<u64> {
+        let subflow = self.data.subflows.get_steady_mut(index)?;
+        let log = ConfirmationLog {
+            now,
+            peer: &subflow.identity,
+            latencies: &mut self.latencies,
+            counters: &mut self.counters,
+        };
+        let session = &mut subflow.session;
+        let confirmation = session.confirm_next(&mut numbers, &mut self.data.records, log)?;
+        let ticket = confirmation.ticket;
+        let path = session.get_path().map_or(PathKind::Framed, Path::get_kind);
+        let create_event = || Event::Confirmed {
+            tag: ticket.tag,
+            path,
+        };
+        match &mut recipient.handler {
+            _ if confirmation.is_call => {}
+            Some(handler)
+                if self.delivery.events.can_bypass() && self.delivery.events.is_local(ticket) =>
+            {
+                self.delivery.send_budget.release(ticket.charge);
+                handler.handle_event(create_event());
             }
+            _ => self.delivery.events.report_outcome(ticket, create_event()),
         }
-    }
-
-    /// Adds a confirmed message to the counters and latency statistics.
-    #[inline(always)]
-    fn record_confirmation(&mut self, now: Nanos, index: u32, confirmation: &Confirmation) {
-        let latency = now.saturating_sub(confirmation.accepted_at);
-        match confirmation.body {
-            ConfirmedBody::Repeated => return,
-            ConfirmedBody::Long => self.latencies.long.add_sample(latency),
-            ConfirmedBody::Reply => self.latencies.reply.add_sample(latency),
-            ConfirmedBody::Unsampled => {}
-            ConfirmedBody::Short {
-                first_sent_at,
-                last_sent_at,
-                acknowledged_at,
-                length,
-            } => {
-                self.latencies.short.add_sample(latency);
-                if latency > SLOW_MESSAGE_NS
-                    && self.latencies.accepts_slow_message(now)
-                    && let Some(peer) = self
-                        .data
-                        .subflows
-                        .get(index)
-                        .and_then(|subflow| subflow.identity.clone())
-                {
-                    std::hint::cold_path();
-                    let first_sent_at = first_sent_at.unwrap_or(now);
-                    let acknowledged_at =
-                        (acknowledged_at != Nanos::MAX).then_some(acknowledged_at);
-                    self.latencies.add_slow_message(SlowMessage {
-                        peer,
-                        length: length.into(),
-                        confirmed_at: now,
-                        send_queue_ns: first_sent_at.saturating_sub(confirmation.accepted_at),
-                        retransmission_ns: last_sent_at.saturating_sub(first_sent_at),
-                        network_ns: acknowledged_at
-                            .map_or(0, |time| time.saturating_sub(last_sent_at)),
-                        reader_ns: acknowledged_at.map_or(0, |time| now.saturating_sub(time)),
-                        network_and_reader_ns: acknowledged_at
-                            .is_none()
-                            .then(|| now.saturating_sub(last_sent_at)),
-                    });
-                }
-            }
-        }
-        self.counters.messages_confirmed += 1;
+        Some(numbers.start)
     }
 
     /// Queues a long message that has just made progress, if it is complete.
@@ -480,8 +416,13 @@ impl Engine {
             path.push_handshake_frame(Frame::Padding, PROBE_PADDING_BYTES);
         }
         if let Some(message) = message
-            && let Some((id, ticket)) =
-                self.accept_message(now, index, message.number, message.role)
+            && let Some((id, ticket)) = subflow.accept_message(
+                now,
+                (message.number, message.role),
+                &mut self.data.records,
+                &mut self.delivery.receive_budget,
+                (&mut self.latencies, &mut self.counters),
+            )
         {
             self.bulk.admission.record_completion(message.data.len());
             self.queue_message(now, id, ticket, message.data);
@@ -494,7 +435,7 @@ impl Engine {
         &mut self,
         now: Nanos,
         index: u32,
-        numbers: std::ops::Range<u64>,
+        numbers: Range<u64>,
         position: u64,
     ) -> Result<(), PathLoss> {
         let Some(subflow) = self.data.subflows.get_mut(index) else {

@@ -1,7 +1,6 @@
 //! Dispatching packets and stream bytes to their peers and handshakes.
 
 use super::handler::{Handler, Recipient};
-use crate::collections::prefetch_value;
 use crate::congestion::PacketArrival;
 use crate::engine::group::Handoff;
 use crate::engine::{Engine, Route};
@@ -262,9 +261,9 @@ impl Engine {
             if let Some(&Route::Peer(index)) = self.data.streams.get(&id)
                 && let Some(subflow) = self.data.subflows.get_mut(index)
             {
-                prefetch_value(subflow);
+                subflow.prefetch_hot_fields();
                 if id == stream {
-                    subflow.session.prefetch_queues();
+                    subflow.session.prefetch_queues(&self.data.records);
                 }
             }
         }

@@ -8,6 +8,7 @@ mod queued_requests;
 mod replies;
 
 use crate::session::{ReceiveBudget, ReplyBudget, SendBudget};
+use crate::wire::frame::Role;
 use crate::{Config, Nanos};
 
 /// The events that the application has not dequeued, and the budgets that bound them.
@@ -32,6 +33,12 @@ impl DeliveryQueue {
             send_budget: SendBudget::new(config.limits.clone(), config.engine_count > 1),
             receive_budget: ReceiveBudget::new(&config.limits, config.buffer_pool.clone(), replies),
         }
+    }
+
+    /// Returns whether the queue has room for a message. Replies are bounded by the calls that this endpoint has made.
+    #[inline(always)]
+    pub fn has_room(&self, role: Role, length: usize) -> bool {
+        matches!(role, Role::Reply { .. }) || self.receive_budget.has_room(length, 0)
     }
 
     /// Returns 0 if an event is ready, and otherwise when a queued message becomes late.

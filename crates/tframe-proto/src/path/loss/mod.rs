@@ -53,12 +53,25 @@ struct Recovery {
     prefers_head_probe: bool,
 }
 
+/// The fields that a short message touches come first.
+#[repr(C)]
 pub struct Sender {
     next_position: u64,
     acknowledged_position: u64,
+    retransmitted_bytes: u64,
+    scoreboard: Scoreboard,
+    timer: ProbeTimer,
+    rtt: RttEstimator,
+    windows: [LossWindow; 2],
+    drain_rate: DrainRate,
+    /// The peer's advertised window.
+    peer_window_bytes: u32,
+    segment_size: u32,
+    transmission_count: u32,
+    /// Short bytes acknowledged during the current measurement of `drain_rate`.
+    drained_bytes: u32,
     /// No span from this position on has been overtaken or retransmitted.
     recovery_end: u64,
-    retransmitted_bytes: u64,
     /// When an overtaken span leaves its reordering window.
     loss_check_at: Nanos,
     /// When a round-trip sample last exceeded its limit.
@@ -66,23 +79,14 @@ pub struct Sender {
     /// The short window does not grow before this time. A process that resumes from a pause submits what it
     /// has missed at line rate, and a larger window would only queue that ahead of its peer's other senders.
     short_growth_at: Nanos,
-    scoreboard: Scoreboard,
-    timer: ProbeTimer,
     /// Allocated at the first reordering, loss or congestion mark.
     recovery: Option<Box<Recovery>>,
-    rtt: RttEstimator,
-    windows: [LossWindow; 2],
-    drain_rate: DrainRate,
-    /// Short bytes acknowledged during the current measurement of `drain_rate`.
-    drained_bytes: u32,
-    /// The peer's advertised window.
-    peer_window_bytes: u32,
-    segment_size: u32,
-    transmission_count: u32,
     has_sack: bool,
 }
 
 impl Sender {
+    pub const HOT_BYTES: usize = std::mem::offset_of!(Self, recovery_end);
+
     pub fn new(
         segment_size: usize,
         has_sack: bool,
@@ -145,6 +149,11 @@ impl Sender {
     #[inline(always)]
     pub fn get_first_span(&self) -> Option<&Span> {
         self.scoreboard.get_spans().front()
+    }
+
+    #[inline(always)]
+    pub fn prefetch_first_span(&self) {
+        self.scoreboard.get_spans().prefetch_front();
     }
 
     #[inline(always)]
@@ -284,18 +293,37 @@ impl Sender {
         now: Nanos,
         position: u64,
         sack_blocks: &[Range<u64>],
+        release_record: impl FnMut(RecordId),
+    ) {
+        self.apply_ack::<false>(now, position, sack_blocks, release_record);
+    }
+
+    /// Like `handle_ack`. If `IS_STEADY`, the sender [is steady](Self::is_steady) and there are no `sack_blocks`.
+    #[inline(always)]
+    pub fn apply_ack<const IS_STEADY: bool>(
+        &mut self,
+        now: Nanos,
+        position: u64,
+        sack_blocks: &[Range<u64>],
         mut release_record: impl FnMut(RecordId),
     ) {
+        debug_assert!(!IS_STEADY || self.is_steady());
         let has_advanced = position > self.acknowledged_position;
         if !sack_blocks.is_empty()
-            || (has_advanced && self.acknowledged_position < self.recovery_end)
+            || (!IS_STEADY && has_advanced && self.acknowledged_position < self.recovery_end)
         {
             std::hint::cold_path();
             self.handle_recovery_ack(now, position, sack_blocks, &mut release_record);
         } else if has_advanced {
             let mut last_transmission = None;
-            while let Some(span) = self.scoreboard.remove_below(position, self.segment_size) {
-                self.release_span(now, &span, &mut release_record);
+            while let Some(span) = match IS_STEADY {
+                true => self.scoreboard.remove_sent_record(position),
+                false => self.scoreboard.remove_below(position, self.segment_size),
+            } {
+                self.count_acknowledged(now, &span);
+                if let Some(id) = span.record {
+                    release_record(id);
+                }
                 last_transmission = Some((span.sent_at, span.ack_policy));
                 if span.get_end() == position {
                     break;
@@ -314,8 +342,9 @@ impl Sender {
         }
     }
 
+    /// Grows the window and measures the drain rate for a span that has left the scoreboard.
     #[inline(always)]
-    fn release_span(&mut self, now: Nanos, span: &Span, mut release_record: impl FnMut(RecordId)) {
+    fn count_acknowledged(&mut self, now: Nanos, span: &Span) {
         let in_flight = self.scoreboard.get_in_flight(span.class) + span.length;
         let window = &mut self.windows[span.class as usize];
         if window.is_half_used(in_flight)
@@ -329,9 +358,6 @@ impl Sender {
                 self.drained_bytes = 0;
                 self.drain_rate.finish_measurement(now);
             }
-        }
-        if let Some(id) = span.record {
-            release_record(id);
         }
     }
 

@@ -50,7 +50,8 @@ impl Sender {
             self.recovery_end = self.recovery_end.max(range.end);
             let (mut last_span, mut has_repair) = (None, false);
             while let Some(span) = self.scoreboard.remove_inside(range, self.segment_size) {
-                self.release_span(now, &span, &mut *release_record);
+                self.count_acknowledged(now, &span);
+                span.record.map(&mut *release_record);
                 self.timer.is_unanswered = false;
                 let Recovery {
                     rack,

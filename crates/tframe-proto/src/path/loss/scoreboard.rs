@@ -144,6 +144,22 @@ impl Scoreboard {
         Some(span)
     }
 
+    /// Like `remove_below`, if all spans are short records in their first transmission.
+    #[inline(always)]
+    pub fn remove_sent_record(&mut self, position: u64) -> Option<Span> {
+        let span = Span {
+            class: Class::Short,
+            state: SpanState::Sent,
+            ..*self
+                .spans
+                .front()
+                .filter(|span| span.get_end() <= position)?
+        };
+        self.spans.remove_front(1);
+        *self.get_total_mut(&span) -= span.length;
+        Some(span)
+    }
+
     /// Removes the first record or run of whole segments that lies inside `range`.
     pub fn remove_inside(&mut self, range: &Range<u64>, segment_size: u32) -> Option<Span> {
         let mut index = self

@@ -63,8 +63,12 @@ impl ProbeTimer {
     #[inline(always)]
     pub fn compute_timeout(&self, rtt: &RttEstimator, ack_policy: AckPolicy) -> Nanos {
         let base = self.compute_base_timeout(rtt);
-        (base << self.backoff_exponent).min(base + MAX_PROBE_BACKOFF_NS)
-            + ack_policy.get_fixed_delay() * 3 / 2
+        let timeout = base + ack_policy.get_fixed_delay() * 3 / 2;
+        if self.backoff_exponent == 0 {
+            return timeout;
+        }
+        std::hint::cold_path();
+        timeout + ((base << self.backoff_exponent) - base).min(MAX_PROBE_BACKOFF_NS)
     }
 
     /// Returns the longest wait for an overtaken span, whose repair must precede the next probe.
