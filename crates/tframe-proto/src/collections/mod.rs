@@ -18,7 +18,9 @@ pub use list_pool::{List, ListPool};
 pub use message_buffer::{BufferPool, TRIM_INTERVAL_NS};
 pub use number_set::NumberSet;
 pub use number_table::NumberTable;
-pub use prefetch::{prefetch_bytes, prefetch_element, prefetch_range, prefetch_value};
+pub use prefetch::{
+    prefetch_bytes, prefetch_element, prefetch_lines, prefetch_range, prefetch_value, select_lines,
+};
 pub use queue::Queue;
 pub use range_set::RangeSet;
 pub use record_store::{ExportedRecords, RecordId, RecordStore, StoredRecord};

@@ -6,7 +6,7 @@ use std::ops::Range;
 /// A ring of at most this length grows even if it is sparse.
 const MAX_SPARSE_SLOTS: usize = 16;
 
-/// Recent numbers index a ring. Old entries leave the ring when it would grow mostly empty.
+/// Recent numbers index a ring. Old entries leave the ring when it would grow mostly empty.#[repr(C)]
 pub struct NumberTable<T> {
     /// The length is 0 or a power of two. Slots outside `window` are empty.
     slots: Box<[Option<T>]>,
@@ -15,8 +15,8 @@ pub struct NumberTable<T> {
     /// The number whose slot index is 0.
     origin: u64,
     live_count: usize,
-    /// Entries below `window`.
-    old_entries: BTreeMap<u64, T>,
+    /// Slots below `window`, of which none is empty.
+    old_entries: BTreeMap<u64, Option<T>>,
 }
 
 impl<T> Default for NumberTable<T> {
@@ -32,6 +32,8 @@ impl<T> Default for NumberTable<T> {
 }
 
 impl<T> NumberTable<T> {
+    pub const HOT_BYTES: usize = std::mem::offset_of!(Self, old_entries);
+
     pub fn len(&self) -> usize {
         self.live_count
     }
@@ -78,7 +80,7 @@ impl<T> NumberTable<T> {
         if length > MAX_SPARSE_SLOTS && 2 * (self.live_count - self.old_entries.len()) < length {
             let number = self.window.start;
             self.old_entries
-                .extend(self.slots[first_index].take().map(|value| (number, value)));
+                .insert(number, self.slots[first_index].take());
             return self.advance_window();
         }
         let mut slots = std::mem::take(&mut self.slots).into_vec();
@@ -133,11 +135,21 @@ impl<T> NumberTable<T> {
 
     #[inline(always)]
     pub fn get_mut(&mut self, number: u64) -> Option<&mut T> {
+        self.find_slot(number)?.as_mut()
+    }
+
+    #[inline(always)]
+    fn find_slot(&mut self, number: u64) -> Option<&mut Option<T>> {
         if !self.window.contains(&number) {
-            std::hint::cold_path();
-            return self.old_entries.get_mut(&number);
+            return self.find_old_slot(number);
         }
-        self.slots[self.get_index(number)].as_mut()
+        Some(&mut self.slots[self.get_index(number)])
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn find_old_slot(&mut self, number: u64) -> Option<&mut Option<T>> {
+        self.old_entries.get_mut(&number)
     }
 
     pub fn remove(&mut self, number: u64) -> Option<T> {
@@ -151,33 +163,23 @@ impl<T> NumberTable<T> {
         number: u64,
         update: impl FnOnce(&mut Option<T>) -> Option<R>,
     ) -> Option<R> {
-        if !self.window.contains(&number) {
-            return self.update_old_entry(number, update);
-        }
-        let slot = &mut self.slots[self.get_index(number)];
-        slot.as_ref()?;
+        let slot = self.find_slot(number).filter(|slot| slot.is_some())?;
         let result = update(slot);
         if slot.is_none() {
             self.live_count -= 1;
             if number == self.window.start {
                 self.advance_window();
+            } else if number < self.window.start {
+                self.remove_old_slot(number);
             }
         }
         result
     }
 
-    #[inline(always)]
-    fn update_old_entry<R>(
-        &mut self,
-        number: u64,
-        update: impl FnOnce(&mut Option<T>) -> Option<R>,
-    ) -> Option<R> {
-        std::hint::cold_path();
-        let mut slot = Some(self.old_entries.remove(&number)?);
-        let result = update(&mut slot);
-        self.live_count -= usize::from(slot.is_none());
-        self.old_entries.extend(slot.map(|value| (number, value)));
-        result
+    #[cold]
+    #[inline(never)]
+    fn remove_old_slot(&mut self, number: u64) {
+        self.old_entries.remove(&number);
     }
 
     /// Iterates in the order of the numbers.
@@ -188,14 +190,15 @@ impl<T> NumberTable<T> {
             .filter_map(|number| Some((number, self.slots[self.get_index(number)].as_ref()?)));
         self.old_entries
             .iter()
-            .map(|(&number, value)| (number, value))
+            .filter_map(|(&number, slot)| Some((number, slot.as_ref()?)))
             .chain(recent)
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.old_entries
             .values_mut()
-            .chain(self.slots.iter_mut().flatten())
+            .chain(self.slots.iter_mut())
+            .flatten()
     }
 
     /// Frees the ring if it is empty.

@@ -11,6 +11,29 @@ pub fn prefetch_bytes(start: *const u8, length: usize) {
     }
 }
 
+/// Returns one bit for each cache line that a range covers. Each is an offset from `base`, and a length.
+pub const fn select_lines(base: usize, ranges: &[(usize, usize)]) -> u64 {
+    let [(offset, length), rest @ ..] = ranges else {
+        return 0;
+    };
+    let start = base + *offset;
+    let (first, end) = (
+        start / CACHE_LINE_BYTES,
+        (start + *length).div_ceil(CACHE_LINE_BYTES),
+    );
+    ((1 << end) - (1 << first)) | select_lines(base, rest)
+}
+
+/// Starts to load the cache lines from `start` that `LINES` selects.
+#[inline(always)]
+pub fn prefetch_lines<const LINES: u64>(start: *const u8) {
+    for index in 0..const { LINES.ilog2() as usize + 1 } {
+        if LINES >> index & 1 != 0 {
+            prefetch_bytes(start.wrapping_add(index * CACHE_LINE_BYTES), 1);
+        }
+    }
+}
+
 /// Starts to load `value`, which need not be valid.
 #[inline(always)]
 pub fn prefetch_value<T>(value: *const T) {

@@ -50,20 +50,26 @@ impl PeerToken {
     }
 }
 
+/// The fields that a short message touches come first.
 #[derive(Default)]
+#[repr(C)]
 pub struct Lease {
     valid_until: Nanos,
-    /// A time before the path's first token was created, until that token arrives.
-    handshake_at: Option<Nanos>,
-    shared: Option<SharedLease>,
+    next_token_at: Nanos,
     /// This endpoint's clock less the peer's. It moves only when a token or an echo excludes it, so
     /// a delayed frame does not make the messages beside it look recent.
     clock_offset_ns: Option<i64>,
-    /// By how much drift during a silence may have left that offset too low.
-    uncertainty_ns: Nanos,
     /// An offset that is not too low, for times that must not come early. `clock_offset_ns` starts at the
     /// lower bound of its first echo, which can be a whole round trip too low.
     upper_offset_ns: Option<i64>,
+    /// Before this offset plus `subtract_drift(time)`, the peer's clock has certainly not reached `time`.
+    proven_offset_ns: Option<i64>,
+    /// By how much drift during a silence may have left `clock_offset_ns` too low.
+    uncertainty_ns: Nanos,
+    is_echo_due: bool,
+    /// A time before the path's first token was created, until that token arrives.
+    handshake_at: Option<Nanos>,
+    shared: Option<SharedLease>,
     /// The peer's clock in the newest reading that has bounded `upper_offset_ns`.
     sampled_clock_us: u64,
     /// The peer's clock in the newest token or echo, and the time of its pass, until a later time is known. A driver
@@ -71,13 +77,9 @@ pub struct Lease {
     untimed_reading: Option<(u64, Nanos)>,
     /// The peer's clock in its last two echoes, the earlier first.
     echo_clocks_us: [u64; 2],
-    /// Before this offset plus `subtract_drift(time)`, the peer's clock has certainly not reached `time`.
-    proven_offset_ns: Option<i64>,
     /// The newest token whose holding time has started.
     timed_token: Option<PeerToken>,
-    next_token_at: Nanos,
     peer_token: Option<PeerToken>,
-    is_echo_due: bool,
     adds_holding_time: bool,
     /// The uncertainty of the last sample that `shared` was given.
     sample_error_ns: Option<Nanos>,
@@ -86,6 +88,8 @@ pub struct Lease {
 }
 
 impl Lease {
+    pub const HOT_BYTES: usize = std::mem::offset_of!(Self, is_echo_due) + 1;
+
     /// Starts on a new path, whose handshake proved that the peer ran at `valid_until` less a lease.
     pub fn restart(&mut self, valid_until: Nanos) {
         *self = Self {

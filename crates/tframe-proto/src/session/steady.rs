@@ -60,12 +60,34 @@ impl Session {
             return None;
         }
         debug_assert!(self.has_only_short_work());
-        if self.outbox.has_unsent_records() || self.inbox.get_due_policy(now, false).is_some() {
+        if self.has_due_record(now) {
             self.send_sole_record(now, records, writer)?;
         }
-        let flow = self.path.as_mut()?.get_flow_mut()?;
-        flow.send_due_acks(now, writer);
-        let deadline = flow.get_common_deadline();
+        self.path
+            .as_mut()?
+            .get_flow_mut()?
+            .send_due_acks(now, writer);
+        self.get_steady_deadline()
+    }
+
+    /// Returns the deadline of a steady session that has nothing to send at `now`.
+    #[inline(always)]
+    pub fn find_wake_time(&self, now: Nanos) -> Option<Nanos> {
+        let deadline = self
+            .get_steady_deadline()
+            .filter(|&deadline| now < deadline)?;
+        debug_assert!(self.has_only_short_work());
+        (!self.has_due_record(now)).then_some(deadline)
+    }
+
+    #[inline(always)]
+    fn has_due_record(&self, now: Nanos) -> bool {
+        self.outbox.has_unsent_records() || self.inbox.get_due_policy(now, false).is_some()
+    }
+
+    #[inline(always)]
+    fn get_steady_deadline(&self) -> Option<Nanos> {
+        let deadline = self.path.as_ref()?.get_flow()?.get_common_deadline();
         Some((self.steady_until.min(deadline)).min(self.get_message_deadline()))
     }
 

@@ -9,7 +9,7 @@ use crate::congestion::LinkState;
 use crate::engine::Engine;
 use crate::event::{Event, MessageId, PathKind, PeerEvent};
 use crate::path::{Cursor, Flow, MAX_SHORT_RECORD_BYTES, Path, PathLoss};
-use crate::session::{Announcement, ConfirmationLog, Phase, QueueTimes};
+use crate::session::{Announcement, ConfirmationLog, Phase, QueueTimes, Ticket};
 use crate::wire::frame::{Frame, MESSAGE, PROBE, RECEIPT, REPLY, REQUEST, Reader, Role};
 use crate::wire::packet::Segment;
 use crate::wire::record::AckPolicy;
@@ -128,7 +128,7 @@ impl Engine {
     }
 
     /// Processes the frames of a record that ends at `position`.
-    #[inline(never)]
+    #[inline(always)]
     pub(super) fn read_frames(
         &mut self,
         now: Nanos,
@@ -195,7 +195,7 @@ impl Engine {
     }
 
     /// The same for a receipt.
-    #[inline(always)]
+    #[inline(never)]
     fn read_receipt<'a>(
         &mut self,
         now: Nanos,
@@ -273,16 +273,43 @@ impl Engine {
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Option<()> {
         self.bulk.link_state.record_short_message(now);
-        let mut subflow = self.data.subflows.get_steady_mut(index)?;
+        let subflow = self.data.subflows.get_steady_mut(index)?;
         if !subflow.session.is_next_message(number)
             || data.len() > self.config.limits.max_message_bytes
             || !self.delivery.has_room(role, data.len())
+            || subflow.may_repeat_reply(role)
         {
             std::hint::cold_path();
-            (self.admit_message(now, index, number, role, data.len())).then_some(())?;
-            subflow = self.data.subflows.get_steady_mut(index)?;
+            return self.handle_irregular_message(now, index, (number, role), data, recipient);
         }
-        let (id, ticket) = subflow.accept_message(
+        self.accept_short_message::<false>(now, index, (number, role), data, recipient)
+    }
+
+    #[inline(never)]
+    fn handle_irregular_message(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        (number, role): (u64, Role),
+        data: &[u8],
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) -> Option<()> {
+        (self.admit_message(now, index, number, role, data.len())).then_some(())?;
+        self.accept_short_message::<true>(now, index, (number, role), data, recipient)
+    }
+
+    /// Lends or queues an admitted message. `MAY_REPEAT` is that of [`Subflow::accept_message`](super::subflow::Subflow::accept_message).
+    #[inline(always)]
+    fn accept_short_message<const MAY_REPEAT: bool>(
+        &mut self,
+        now: Nanos,
+        index: u32,
+        (number, role): (u64, Role),
+        data: &[u8],
+        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
+    ) -> Option<()> {
+        let subflow = self.data.subflows.get_steady_mut(index)?;
+        let (id, ticket) = subflow.accept_message::<MAY_REPEAT>(
             now,
             (number, role),
             &mut self.data.records,
@@ -322,8 +349,12 @@ impl Engine {
                 now,
             });
         } else {
+            // Copies, so that the originals stay in registers.
+            let id = MessageId { ..id };
             match ticket {
-                Some(ticket) => self.queue_reply(now, (recipient.read_clock)(), id, ticket, data),
+                Some(ticket) => {
+                    self.queue_reply(now, (recipient.read_clock)(), id, Ticket { ..ticket }, data)
+                }
                 None => self.queue_short_message(now, id, data),
             }
         }
@@ -416,7 +447,7 @@ impl Engine {
             path.push_handshake_frame(Frame::Padding, PROBE_PADDING_BYTES);
         }
         if let Some(message) = message
-            && let Some((id, ticket)) = subflow.accept_message(
+            && let Some((id, ticket)) = subflow.accept_message::<true>(
                 now,
                 (message.number, message.role),
                 &mut self.data.records,
