@@ -58,7 +58,7 @@ impl<T> NumberTable<T> {
 
     /// Adds a value. Unless the table is empty, `number` follows that of the previous `push`.
     #[inline(always)]
-    pub fn push(&mut self, number: u64, create_value: impl FnOnce() -> T) {
+    pub fn push(&mut self, number: u64, create_value: impl FnOnce() -> T) -> &mut T {
         if self.window.is_empty() {
             // Rewinds the ring, so that a peer with one message reuses one cache line.
             (self.origin, self.window) = (number, number..number);
@@ -72,6 +72,7 @@ impl<T> NumberTable<T> {
         let slot = &mut self.slots[self.get_index(number)];
         // The slot is empty. Without a drop in between, the value is built in place.
         std::mem::forget(slot.replace(create_value()));
+        slot.as_mut().expect("the slot has just been filled")
     }
 
     #[cold]
