@@ -119,7 +119,10 @@ fn fast_and_general_path_give_the_same_packets_events_and_counters() {
             history
                 .counters
                 .iter()
-                .filter(|counter| !counter.0.starts_with("records_")),
+                // The fast path postpones a timer at once, and the general path only at its transmission.
+                .filter(|counter| {
+                    !counter.0.starts_with("records_") && counter.0 != "timers_expired"
+                }),
         )
     };
     for (seed, fault_rate) in (0..48).zip([0.0, 0.002, 0.02, 0.2].into_iter().cycle()) {

@@ -150,3 +150,69 @@ impl<'a> Reader<'a> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::super::Frame;
+    use super::*;
+
+    /// Integers beside each limit of a width.
+    fn pick_integer() -> impl Strategy<Value = u64> {
+        let limits = [
+            2,
+            ONE_BYTE_END,
+            TWO_BYTE_END as u64,
+            FOUR_BYTE_END,
+            MAX_INTEGER / 2,
+        ];
+        (proptest::sample::select(limits.to_vec()), 0..4_u64)
+            .prop_map(|(limit, offset)| limit + offset - 2)
+    }
+
+    /// Returns the first frame of `bytes` and the rest, as the reader for its type finds them.
+    fn read_by_type(bytes: &[u8]) -> Option<(Frame<'_>, &[u8])> {
+        let mut reader = Reader(bytes);
+        let (number, role, data) = match bytes[0] {
+            MESSAGE => reader.read_message::<MESSAGE>()?,
+            REQUEST => reader.read_message::<REQUEST>()?,
+            REPLY => reader.read_message::<REPLY>()?,
+            PROBE => reader.read_message::<PROBE>()?,
+            _ => return Some((Frame::Receipt(reader.read_receipt()?), reader.0)),
+        };
+        Some((Frame::Message { number, role, data }, reader.0))
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(4096))]
+
+        #[test]
+        fn fixed_and_variable_widths_decode_alike(
+            (number, argument) in (pick_integer(), pick_integer()),
+            length in proptest::sample::select(vec![0, 63, 64, TWO_BYTE_END - 1, TWO_BYTE_END]),
+            type_index in 0..5_usize,
+            (offset, bit) in (1..15_usize, 0..8_u8),
+        ) {
+            let data = &vec![7; length];
+            let roles = [
+                Role::OneWay { deadline_us: argument },
+                Role::Request { deadline_us: argument },
+                Role::Reply { request: argument },
+                Role::Probe,
+            ];
+            let frame = match roles.get(type_index) {
+                Some(&role) => Frame::Message { number, role, data },
+                None => Frame::Receipt(number.min(FOUR_BYTE_END)..number.min(FOUR_BYTE_END) + argument),
+            };
+            let mut bytes = Vec::new();
+            frame.encode(&mut bytes);
+            prop_assert_eq!(read_by_type(&bytes), Some((frame, &[][..])));
+
+            bytes.extend([0; 16]);
+            bytes[offset] ^= 1 << bit;
+            let mut reader = Reader(&bytes);
+            prop_assert_eq!(read_by_type(&bytes), reader.read_frame().map(|frame| (frame, reader.0)));
+        }
+    }
+}
