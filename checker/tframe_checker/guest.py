@@ -111,11 +111,12 @@ class Guest:
 
     def wait_for_boot(self) -> None:
         """Waits for the shell, and loads the NICs' drivers. Software emulation loses about one boot in 40."""
-        for _ in range(BOOT_ATTEMPT_COUNT):
+        for attempt_index in range(BOOT_ATTEMPT_COUNT):
+            if attempt_index > 0:
+                self._start_emulator()
             if self._connect_shell() and self._load_drivers():
                 return
             self._emulator.wait()
-            self._start_emulator()
         raise RuntimeError(f"the guest did not boot; see {self._console_path.parent}")
 
     def run_command(self, command: str) -> str:

@@ -62,7 +62,7 @@ pub enum Event {
     Flush {
         time_ns: u64,
     },
-    /// Only for the timeline.
+    /// Precedes every fault, including a burst or a slow reader, which is no disruption.
     Fault {
         time_ns: u64,
         description: String,
@@ -210,6 +210,7 @@ pub struct History {
     pub processes: Vec<Process>,
     pub disruptions: Vec<Disruption>,
     pub flush_times: Vec<u64>,
+    pub last_fault_ns: u64,
     /// The host and the interval of each.
     daemon_outages: Vec<(u8, Range<u64>)>,
     /// The host, the suffix and the interval of each backend of the load balancer.
@@ -384,7 +385,7 @@ impl History {
                 self.daemon_outages.push((host, start..end))
             }
             Event::Flush { time_ns } => self.flush_times.push(time_ns),
-            Event::Fault { .. } => {}
+            Event::Fault { time_ns, .. } => self.last_fault_ns = self.last_fault_ns.max(time_ns),
         }
     }
 

@@ -15,6 +15,8 @@ pub const RECOVERY_NS: u64 = 1000 * MILLISECOND;
 const STALL_NS: u64 = RECOVERY_NS + 500 * MILLISECOND;
 /// A message with a shorter timeout may fail for any reason.
 const LONG_TIMEOUT_NS: u64 = 4000 * MILLISECOND;
+/// A burst or a slow reader lasts at most 2 s, and its messages have ended one timeout later.
+const OVERLOAD_NS: u64 = 2000 * MILLISECOND + LONG_TIMEOUT_NS + RECOVERY_NS;
 const SHORT_BYTES: u32 = 1024;
 /// Hosts 2, 4 and 5, and the balancer itself.
 const BALANCER_HOSTS: u8 = 0b111_0100;
@@ -269,15 +271,22 @@ impl Liveness<'_> {
             .next()
             .is_some();
         let is_explained = match reason {
-            // An engine's refusal in overload, which loss can cause, reaches its sender as an outcome.
+            // An engine's refusal in overload reaches its sender as an outcome. Only a disruption of all
+            // paths that began before the send can have caused that overload.
             Reason::Backpressure => {
                 let is_refusable = send.value.length <= SHORT_BYTES
                     && send.value.role != Role::Reply
                     && !send.value.waits_for_capacity
                     && message.get_delivery() == Some(Delivery::No);
-                is_refusal
-                    || history.expectations.is_overloaded
-                    || is_refusable && follows_disruption
+                let has_backlog = self
+                    .list_disruptions(exchange, send.time_ns - RECOVERY_NS, send.time_ns)
+                    .any(|each| !each.is_partial);
+                // All peers share the sender's budget.
+                let has_full_budget = (history.disruptions.iter())
+                    .any(|each| each.start < end_ns && each.end + RECOVERY_NS > send.time_ns);
+                let is_overloaded = history.expectations.is_overloaded
+                    && send.time_ns < history.last_fault_ns + OVERLOAD_NS;
+                is_refusal && has_full_budget || is_overloaded || is_refusable && has_backlog
             }
             Reason::Unreachable => send.value.is_fail_fast && follows_disruption,
             Reason::ReplyFailed => request.abandon_ns.is_some(),

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use super::check_run;
-use super::history::{Event, Exchange, History, Run};
+use super::history::{Disruption, Event, Exchange, History, Run};
 use crate::record::{
     Delivery, Dequeue, MILLISECOND, Outcome, PeerChange, REPLY_BIT, Reason, Record, ReplicaStep,
     Role, Step, StreamStep, Submission,
@@ -124,6 +124,21 @@ impl Subject {
         self.add_step(0, Step::Replica(ReplicaStep::End(outcome)));
     }
 
+    /// Refuses the call as a short one, with a disruption of every host that begins `offset_ns` after its send.
+    fn refuse_call(&mut self, offset_ns: i64, is_partial: bool) {
+        let submission = self.get_submission();
+        (submission.length, submission.waits_for_capacity) = (1000, false);
+        self.fail_call(Reason::Backpressure, Delivery::No);
+        let start = (self.call.request.send.time_ns).saturating_add_signed(offset_ns);
+        self.run.events.push(Event::Disruption(Disruption {
+            start,
+            end: start + SECOND,
+            hosts: u8::MAX,
+            ends_sessions: false,
+            is_partial,
+        }));
+    }
+
     fn delay_outcome(&mut self, delay_ns: u64) {
         self.find_outcome().time_ns += delay_ns;
         // The end of the run excuses a stall.
@@ -195,6 +210,10 @@ const ALTERATIONS: &[(&str, Alteration)] = &[
         subject.find_record(id, |step| matches!(step, Step::Send(_))).time_ns += 2 * SECOND;
     }),
     ("unjustified_failure", |subject| _ = subject.fail_call(Reason::PeerRestarted, Delivery::Unknown)),
+    ("unjustified_failure", |subject| subject.refuse_call(1, false)),
+    ("unjustified_failure", |subject| subject.refuse_call(-1, true)),
+    ("unjustified_failure", |subject| subject.find_outcome().step = Step::Outcome(Outcome::Refused(Reason::Backpressure))),
+    ("refusal_may_be_delivered", |subject| _ = subject.fail_call(Reason::Backpressure, Delivery::Unknown)),
     ("unknown_despite_drain", |subject| _ = subject.fail_call(Reason::PeerRestarted, Delivery::Unknown)),
     ("corrupt_stream", |subject| subject.add_stream(&[StreamStep::WrongMessage])),
     ("truncated_stream", |subject| subject.add_stream(&[StreamStep::Finish { count: 2 }, StreamStep::End { count: 1 }])),

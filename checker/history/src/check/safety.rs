@@ -112,6 +112,10 @@ impl Safety<'_> {
             "confirmed_before_stored",
             message.is_successful() && message.store_ns > Some(outcome.time_ns),
         );
+        rules.forbid(
+            "refusal_may_be_delivered",
+            reason == Some(Reason::Backpressure) && message.get_delivery() != Some(Delivery::No),
+        );
         let was_cancelled = message
             .cancel_ns
             .is_some_and(|time_ns| time_ns <= outcome.time_ns);
