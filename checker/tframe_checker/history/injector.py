@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from functools import partial
 
 from ..network import DESTINATION_NAT_HOOK, FRAMED, HOST_INTERFACE, TAGGED
+from ..virtual_address import delete_translations
 from .fleet import Fleet, read_clock
 from .scenario import HOST_COUNT
 
@@ -297,9 +298,9 @@ class BalancerInjector(Injector):
                 self.generator.sample(BACKEND_HOSTS, self.generator.choice([1, 1, 2]))
             )
             if self.generator.random() < 0.7:
-                self.fleet.network.router.run_command(
-                    f"conntrack --delete -d {VIRTUAL_ADDRESS}", statuses=(0, 1)
-                )
+                addresses = [f"10.88.{host}.{suffix}" for host, suffix in backends]
+                if delete_translations(self.fleet.network, VIRTUAL_ADDRESS, addresses) > 1:
+                    self.fleet.log_event("fault", time_ns=read_clock(), description="repeated deletion")
                 self._end_backends(backends, read_clock())
 
     def finish(self) -> None:
