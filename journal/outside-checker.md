@@ -230,8 +230,23 @@ the reply's submission and its receipt, and require that a call whose reply was 
 | A confirmed reply ends its call | `call_failed_but_reply_confirmed` |
 | Only a dead caller's requests are cancelled | `dead_caller_unnoticed`, `false_cancellation_notice` |
 | Recovery and fallback within a second, and no failure without a fault | `stalled_without_fault` (1.5 s), `unjustified_failure`, `when_ready_refused`, `fallback_without_block` |
+| A refusal has a cause, and the delivery `no` | `unjustified_failure`, `refusal_may_be_delivered` |
+| A `ReplicaSet` repeats only what is safe, and tries every live replica | `unsafe_repetition`, `replica_tried_too_often`, `wrong_outcome_of_attempts`, `available_replica_not_tried` |
 | A drain gives no `unknown` | `unknown_despite_drain` |
 | A stream is ordered, and never looks complete when it is not | `corrupt_stream`, `truncated_stream`, `finished_stream_failed`, `unjustified_stream_failure`, `stalled_stream` |
 
-It cannot check the latency target, that short messages pass long ones, memory bounds or host policy. Other tests of the
-checker and the simulator do.
+These promises of `docs/guarantees.md` have no rule. Other tests check them:
+
+| Promise | Why the history cannot show it | Checked by |
+| --- | --- | --- |
+| The latency target | About 25 threads share three cores | `tframe sim`, `tframe bench` |
+| A long message never delays a short one | The same | `test_head_of_line.py` |
+| Overload is refused promptly, and memory is bounded | It records no queue lengths or memory | `test_backpressure.py`, `checker/run soak` |
+| Receiver restart, Fallback, Recovery and Dead callers within exactly 1 s | Its rules allow 1.5 s | `test_recovery.py`, `test_fallback.py`, `tframe faults` |
+| Prompt failure | Its rules allow a wrong address any time up to the timeout | `test_recovery.py` |
+| Host policy, One entry per pair, Bad input, Versions, and a stranger with a live peer's name | It injects none of those | The tests that the guarantees name |
+
+The rule on refusals had two gaps. Any disruption near a send excused its `backpressure` outcome, even one that began later or hit
+only some paths. And a refusal by the send call itself was always excused, so a leaked budget would have passed while a quarter of the
+messages arrived. The first now needs a disruption of all paths in the second before the send. The second needs a disruption in that second at any host, because peers share
+the budget. In the scenarios with bursts or slow readers, refusals must end 7 s after the last fault began.
