@@ -14,7 +14,8 @@ use crate::error::{Context, Error};
 
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
 pub(crate) const QUEUE_BUFFER_BYTES: u64 = 1 << 20;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The size of a transparent huge page.
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Converts the C convention of -1 and `errno`.
 pub(crate) fn check_status(status: c_int) -> io::Result<c_int> {

@@ -13,7 +13,7 @@ use tframe_proto::{Engine, Link, Nanos};
 use tframe_tls::{Reloader, Watcher};
 
 use crate::attached::AttachedPoller;
-use crate::buffers::{BUFFER_POOL, PoolThread};
+use crate::buffers::{BUFFER_POOL, PoolThread, map_full_reserve};
 use crate::metrics::MetricsServer;
 use crate::poller::backend::{Backend, PacketDevice};
 use crate::poller::signal::Signal;
@@ -459,6 +459,10 @@ pub(crate) fn create_embedded_pollers(
     }
     // In the daemon, the thread would keep the first client's network namespace alive.
     let pool_thread = history.is_none().then(PoolThread::start);
+    if matches!(pool_thread, Some(Ok(_))) && config.device == DeviceChoice::Dpdk {
+        // The port's own buffers take more, and stay mapped too.
+        map_full_reserve(config.limits.max_message_bytes);
+    }
     let watcher = start_watcher(credentials)?;
     let history = history.map_or_else(ProcessHistory::new, Ok)?;
     let incarnation = tframe_proto::derive_incarnation(history.key, history.attach_count);

@@ -1,5 +1,6 @@
 //! The process's buffer pool, and the thread that maps and frees its memory so that no engine has to.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -8,6 +9,7 @@ use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tframe_io::HUGE_PAGE_BYTES;
 use tframe_proto::BufferPool;
 
 use crate::read_clock;
@@ -37,7 +39,11 @@ impl PoolThread {
             state => {
                 IS_STOPPING.store(false, Ordering::Relaxed);
                 let builder = thread::Builder::new().name("tframe-buffers".into());
-                *state = Some((builder.spawn(maintain_pool)?, 1));
+                let handle = builder.spawn(maintain_pool)?;
+                BUFFER_POOL.set_waker(Some(Arc::new(ThreadWaker(handle.thread().clone())).into()));
+                // It may have missed a wake-up.
+                handle.thread().unpark();
+                *state = Some((handle, 1));
             }
         }
         Ok(Self(()))
@@ -60,8 +66,22 @@ impl Drop for PoolThread {
     }
 }
 
+/// Maps the pool's full reserve for messages of up to `max_length` bytes, in huge pages if the kernel
+/// provides them. The caller must hold a [`PoolThread`]. See `journal/host-memory.md`.
+pub(crate) fn map_full_reserve(max_length: usize) {
+    BUFFER_POOL.keep_full_reserve(max_length);
+    BUFFER_POOL.refill_buffers();
+    // Allocators place consecutive small buffers next to each other, so they fill whole pages.
+    let pages: BTreeSet<_> = (BUFFER_POOL.list_idle_ranges().into_iter())
+        .flat_map(|range| range.start / HUGE_PAGE_BYTES..range.end.div_ceil(HUGE_PAGE_BYTES))
+        .collect();
+    for page in pages {
+        let start = std::ptr::without_provenance_mut(page * HUGE_PAGE_BYTES);
+        tframe_io::request_huge_pages(start, HUGE_PAGE_BYTES);
+    }
+}
+
 fn maintain_pool() {
-    BUFFER_POOL.set_waker(Some(Arc::new(ThreadWaker(thread::current())).into()));
     while !IS_STOPPING.load(Ordering::Relaxed) {
         BUFFER_POOL.refill_buffers();
         let now = read_clock();

@@ -23,10 +23,12 @@ const BODY_OFFSET_COUNT: u64 = 4096;
 
 /// 8-byte words whose low 16 bits are their index, so a slice names its own offset.
 static PATTERN: LazyLock<&[u8]> = LazyLock::new(|| {
-    (0..u64::from(MAX_MESSAGE_BYTES) / 8 + (1 << 16))
+    let pattern = (0..u64::from(MAX_MESSAGE_BYTES) / 8 + (1 << 16))
         .flat_map(|index| (mix_bits(index + 1) << 16 | index & 0xffff).to_le_bytes())
         .collect::<Vec<u8>>()
-        .leak()
+        .leak();
+    tframe_io::request_huge_pages(pattern.as_mut_ptr(), pattern.len());
+    pattern
 });
 
 /// The bytes of an outgoing message.

@@ -4,6 +4,7 @@
 //! about a millisecond, and the next message pays a page fault per 4 KiB. A growing backlog pays them
 //! too, just when the engine has no time. See `journal/reassembly-buffers.md`.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -36,6 +37,8 @@ const MAX_RESERVE_COUNT: usize = 8;
 const RESERVE_LIMIT_RANGE: (usize, usize) = (2 << 20, 32 << 20);
 /// The same for records. It holds those of a stall of 20 ms at 500,000 messages a second.
 const MAX_RECORD_RESERVE_BYTES: usize = 16 << 20;
+/// `keep_full_reserve` covers the classes up to this capacity.
+const MAX_FULL_RESERVE_CAPACITY: usize = 4 << 20;
 /// An engine does without the pool if a class stays locked for this many attempts.
 const MAX_LOCK_ATTEMPTS: usize = 256;
 
@@ -72,6 +75,8 @@ struct SizeClass {
     /// Most recently used last.
     buffers: Vec<Vec<u8>>,
     reserve_count: usize,
+    /// The least `reserve_count`, whatever the demand.
+    min_reserve_count: usize,
     /// The buffers that were used, and the least number of idle ones, in the current trim interval.
     demand: usize,
     least_count: usize,
@@ -119,6 +124,31 @@ impl BufferPool {
     pub fn set_waker(&self, waker: Option<Waker>) {
         (self.0.extra_bytes).store(waker.as_ref().map_or(0, |_| THREAD_IDLE_BYTES), Relaxed);
         *lock(&self.0.waker) = waker;
+    }
+
+    /// Keeps the largest reserve for messages of up to `max_length` bytes until `clear_buffers`, even
+    /// without demand. Otherwise a load that starts abruptly takes page faults until the reserve has grown.
+    pub fn keep_full_reserve(&self, max_length: usize) {
+        let last_class = find_class(max_length.min(MAX_FULL_RESERVE_CAPACITY)).unwrap_or(0);
+        for class in 0..=last_class {
+            let (mut state, count) = (
+                lock(&self.0.classes[class]),
+                compute_reserve(class, 1 << 24),
+            );
+            (state.reserve_count, state.min_reserve_count) = (count, count);
+            state.is_refill_due = true;
+        }
+    }
+
+    /// Returns the addresses of each idle buffer.
+    pub fn list_idle_ranges(&self) -> Vec<Range<usize>> {
+        let get_range = |buffer: &Vec<u8>| {
+            let start = buffer.as_ptr().addr();
+            start..start + buffer.capacity()
+        };
+        (self.0.classes.iter())
+            .flat_map(|class| Vec::from_iter(lock(class).buffers.iter().map(get_range)))
+            .collect()
     }
 
     pub(crate) fn has_waker(&self) -> bool {
@@ -274,7 +304,8 @@ impl BufferPool {
             let (mut state, capacity) = (lock(mutex), get_class_capacity(class));
             let idle_count = state.buffers.len();
             if is_interval_over {
-                state.reserve_count = compute_reserve(class, std::mem::take(&mut state.demand));
+                state.reserve_count = compute_reserve(class, std::mem::take(&mut state.demand))
+                    .max(state.min_reserve_count);
                 state.excess_count = std::mem::replace(&mut state.least_count, idle_count)
                     .saturating_sub(state.reserve_count);
             }
@@ -388,6 +419,16 @@ mod tests {
         let last_time = std::iter::successors(Some(0), |&now| pool.trim_buffers(now)).last();
         assert!(last_time < Some(3 * TRIM_INTERVAL_NS));
         assert_eq!(count_idle_buffers(&pool, LENGTH), 0);
+    }
+
+    #[test]
+    fn full_reserve_needs_no_demand_and_outlasts_trimming() {
+        let pool = BufferPool::default();
+        pool.keep_full_reserve(1 << 20);
+        pool.refill_buffers();
+        (0..4).for_each(|index| _ = pool.trim_buffers(index * TRIM_INTERVAL_NS));
+        let counts = [1 << 20, 2 << 20].map(|length| count_idle_buffers(&pool, length));
+        assert_eq!(counts, [MAX_RESERVE_COUNT, 0]);
     }
 
     #[test]
