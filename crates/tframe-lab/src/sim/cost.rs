@@ -2,6 +2,9 @@
 
 use serde::Serialize;
 
+/// A packet with this much payload is charged as a segment of a long message.
+const MIN_FULL_SEGMENT_BYTES: usize = 1400;
+
 /// The packet device whose costs are charged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -32,7 +35,7 @@ pub struct CostTable {
     pub transmit_segment_ns: u64,
     /// Receiving a packet.
     pub receive_packet_ns: u64,
-    /// Receiving a segment that continues the previous one, on a device that does not coalesce them.
+    /// Receiving a full segment, on a device that does not coalesce them.
     pub receive_segment_ns: u64,
     /// Receiving a packet and passing it to another engine, which pays `handoff_work_ns`.
     pub forward_packet_ns: u64,
@@ -153,6 +156,21 @@ impl CostTable {
             *cost = (*cost as f64 * factor).round() as u64;
         }
         self
+    }
+
+    /// Returns whether the device merges the segments of a flow before the engine reads them.
+    pub(super) fn has_coalescing(&self) -> bool {
+        self.device != Device::Dpdk
+    }
+
+    /// Returns what a packet with `length` payload bytes costs even if it is forwarded.
+    pub(super) fn compute_arrival_cost(&self, length: usize) -> u64 {
+        let packet_ns = match length >= MIN_FULL_SEGMENT_BYTES && !self.has_coalescing() {
+            true => self.receive_segment_ns,
+            false => self.receive_packet_ns,
+        };
+        (packet_ns + self.forward_packet_ns).saturating_sub(self.receive_packet_ns)
+            + self.get_byte_cost(length)
     }
 
     pub(super) fn get_byte_cost(&self, length: usize) -> u64 {
