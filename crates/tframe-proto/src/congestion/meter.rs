@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use zerocopy::{FromBytes, transmute};
 
 use super::capacity::{CapacityEstimator, RateSample, RemoteHosts};
-use crate::Nanos;
 use crate::timeouts::MAX_TRAFFIC_GAP_NS;
+use crate::{MICROSECOND, Nanos};
 
 /// A sample covers at least this many bytes, so that one burst changes it by about 2%.
 const SAMPLE_BYTES: u64 = 256 << 10;
@@ -15,6 +15,8 @@ const SAMPLE_BYTES: u64 = 256 << 10;
 const SAMPLE_ROUND_TRIPS: u64 = 4;
 /// A queue counts as standing if it always held this many of the link's own long bytes.
 const STANDING_QUEUE_BYTES: f64 = 1500.0;
+/// And if it lasted this long. On a fast link, a host's work on one burst delays more bytes than that.
+const MIN_STANDING_QUEUE_NS: Nanos = 4 * MICROSECOND;
 /// The link was idle if, beyond two round trips, a gap in its traffic had room for this many bytes.
 const MAX_GAP_BYTES: f64 = 40_000.0;
 
@@ -121,7 +123,7 @@ impl Meter {
             rate,
             duration_ns: duration,
             hosts: RemoteHosts(self.hosts.swap(0, Relaxed)),
-            has_standing_queue: queue_delay != Nanos::MAX
+            has_standing_queue: (MIN_STANDING_QUEUE_NS..Nanos::MAX).contains(&queue_delay)
                 && max_gap_ns < MAX_TRAFFIC_GAP_NS
                 && idle_ns * rate < MAX_GAP_BYTES
                 && queue_delay as f64 * long_rate >= STANDING_QUEUE_BYTES,
