@@ -80,6 +80,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Reusing reassembly buffers](reassembly-buffers.md)
 - [Submission from any core](handoff-rings.md)
 - [An engine that is behind](saturated-engine.md)
+- [Long messages on a busy core, and relative saturation](long-work-on-a-busy-core.md)
 - [Receipts of prompt replies](receipts-of-prompt-replies.md)
 
 ## Devices

@@ -6,4 +6,5 @@
 pass caught up on its input but not on its timers. With 499 peers a round took 16 passes, which delayed retransmissions, lease renewals and dials equally.
 
 **Fix.** A late pass that has read all of its input runs all expired timers. One that has not runs a batch of timers for each batch of packets.
-A pass that is on time keeps the limit, because the next follows at once. The test is `late_poll_reports_the_timeouts_of_all_peers`.
+A pass that is on time keeps the limit, because the next follows at once. A thread that is suspended inside a transmission also makes its pass late.
+The test is `late_poll_reports_the_timeouts_of_all_peers`.

@@ -1,0 +1,49 @@
+# Long messages on a busy core, and relative saturation
+
+Figures are wall-clock, from the rig with 799 peers at 0.80 of 25 Gb/s on 32-vCPU Zen 3 guests, in runs of 2.4 or 3 s. Latencies are in µs.
+
+## Problem
+
+Six cores held no run, and on eight the short p99 was three times the idle p99. A build that printed each engine's balancer state showed two causes.
+
+| Three runs each, ranges over the engines | Eight cores (two runs) | Six cores |
+|---|---|---|
+| Milliseconds in which batches had 16 packets or more | 6 to 23% | 14 to 59%; one or two engines 99 to 100% |
+| Longest such episode, ms | 14 to 72 | The whole run |
+| Mean pressure, whose limit was 0.5 | 0.13 to 0.40 | 0.26 to 0.50 |
+| Work of the engine that stayed behind, over that of the others | | 0.6 to 0.8 |
+
+1. **Long messages saturate any engine, however much time it has to spare.** They arrive at nearly half the link's rate, all on their peer's engine. Grants yielded only once
+   batches were full, when a pass takes 100 µs. So every engine spent a tenth of its time or more in that state, which set the p99.
+2. **The pressure was absolute.** Those episodes kept it near its limit on all engines. One that never caught up then counted as 1.1 times as loaded for its work, did 0.7 times
+   the work, and kept its peers. Engines with equal saturation also differed by 1.5 in their work, so the cores are not equally fast.
+
+## Options for the balancer
+
+| Option | Result |
+|---|---|
+| Give away an eighth of the load every 10 ms while saturated | Eight cores: p99 158 and 123 for 165 and 214. Seven with a stall of 50 ms held, and did not without it. Six had 350 to 630 moves a second, and forwarded 3 to 4% |
+| Measure each core's time per unit of work during its backlogs | Not built. An engine that keeps up gives no sample, so the case that matters has no comparison |
+| Balance by busy time | Not built. Batches shrink until every engine is over 90% busy |
+| **Pressure follows the engine's saturation less the share of saturated engines,** 0.3% a millisecond, from 0.5 to 3 times | Kept. It does nothing when all are saturated. Alone, six cores held at 116 with 31 moves a second |
+| The same at 1% a millisecond | 150, with 212 moves a second |
+
+## Options for the grants
+
+One quiet run each, with the relative pressure unless stated. The idle p99 was 30 to 43. Two further rounds were disturbed by the hypervisor; in their one quiet run, the last row had 79.
+
+| Granted bytes while the mean host delay exceeds a threshold | Eight cores: p50; p99 | Moves/s | Slowdown p99 | Six cores: p99; moves/s |
+|---|---|---|---|---|
+| No limit, absolute pressure | 23; 99 | 20 | 28 | |
+| No limit | 22; 103 | 44 | 36 | 116; 31 |
+| 24 KiB from 8 µs | 23; 94 | 4 | 43 | 101; 4 |
+| **24 KiB from 4 µs** | 20; 80 | 1 | 38 | |
+| 13 KiB from 8 µs | 22; 90 | 6 | 113 | |
+| 24 KiB from 8 µs, and batches of 8 count as a backlog | 20; 80 | 15 | 33 | |
+
+These rows also sent at most 12 KiB of long data in such a pass. That was not kept, because the pacer already allows only a few bursts, and a program with slow passes would lose its throughput.
+
+A fixed limit would refuse long messages on a host with few engines although it has the CPU time. So the limit grows while long messages wait, and only spreads their bursts.
+
+**Wrong guess.** A threshold of 4 µs on any path cost `scenario loss --case 1-percent-at-10-ms` a fifth of its goodput, at a core that was nearly idle. It is now a sixth of the round trip.
+Twelve simulated hosts are unchanged: short p99 24.2 for 24.3, and slowdown p99 18.9 for 18.0.
