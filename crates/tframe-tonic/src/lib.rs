@@ -39,7 +39,7 @@ mod transport;
 mod wire;
 
 pub use error::StreamError;
-pub use grpc::{Channel, MethodPattern, MethodPatternError, is_undelivered};
+pub use grpc::{Channel, MethodPattern, MethodPatternError, ResponseFuture, is_undelivered};
 pub use stream::{Stream, StreamReceiver, StreamSender};
 pub use tframe;
 pub use transport::Transport;

@@ -1,10 +1,12 @@
 //! The call that opens an RPC or a stream, at the opener and at the acceptor.
 
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tframe::{Call, Destination, Endpoint, Receipt, Received, Reply, SendError};
@@ -60,19 +62,19 @@ struct Opening {
 }
 
 impl Opening {
-    async fn wait_for_answer(&mut self) -> Result<Opened, StreamError> {
+    fn poll_answer(&mut self, context: &mut Context<'_>) -> Poll<Result<Opened, StreamError>> {
         let call = self.call.as_mut().expect("the call has been made");
-        let outcome = call.with_replier().await;
+        let outcome = ready!(call.poll_reply(context));
         self.call = None;
         let mut reply = outcome.map_err(StreamError::CallFailed)?;
-        Ok(match ReplyKind::decode_header(&mut reply.data)? {
+        Poll::Ready(Ok(match ReplyKind::decode_header(&mut reply.data)? {
             ReplyKind::Complete => Opened::Complete(reply.data),
             ReplyKind::Partial => {
                 let stream = self.take_stream(&reply)?;
                 Opened::Partial(reply.data, stream)
             }
             ReplyKind::Accepted => Opened::Accepted(self.take_stream(&reply)?),
-        })
+        }))
     }
 
     fn take_stream(&self, reply: &Reply) -> Result<Stream, StreamError> {
@@ -96,16 +98,47 @@ impl Drop for Opening {
 
 /// If it is dropped before the answer, it cancels the call, and then drops any stream that the peer had
 /// already accepted.
-struct CancelOnDrop(Option<Opening>);
+pub struct OpeningCall(Option<Opening>);
 
-impl Drop for CancelOnDrop {
+impl OpeningCall {
+    /// Makes the call, and waits while the queue to `destination` is full.
+    pub async fn begin(
+        shared: &Arc<Shared>,
+        endpoint: &Endpoint,
+        destination: Destination<'_>,
+        message: &OpeningMessage,
+    ) -> Result<Self, StreamError> {
+        let (shared, key) = (shared.clone(), message.key);
+        shared.openings.early_streams.lock().insert(key, None);
+        let mut opening = Opening {
+            shared,
+            key,
+            call: None,
+        };
+        let call = endpoint.call_when_ready(destination, &message.data).await;
+        opening.call = Some(call.map_err(|error| StreamError::CallFailed(error.into()))?);
+        Ok(Self(Some(opening)))
+    }
+}
+
+impl Future for OpeningCall {
+    type Output = Result<Opened, StreamError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let opening = self.0.as_mut().expect("only the drop takes the opening");
+        opening.poll_answer(context)
+    }
+}
+
+impl Drop for OpeningCall {
     fn drop(&mut self) {
         if let Some(mut opening) = self.0.take()
             && let Some(call) = &opening.call
         {
             call.cancel();
             let runtime = opening.shared.runtime.clone();
-            runtime.spawn(async move { drop(opening.wait_for_answer().await) });
+            runtime
+                .spawn(async move { drop(poll_fn(|context| opening.poll_answer(context)).await) });
         }
     }
 }
@@ -130,29 +163,6 @@ impl OpeningMessage {
     pub fn copy_with_new_key(&self, openings: &Openings) -> Self {
         Self::new(openings, self.kind, self.data.to_vec())
     }
-}
-
-pub async fn make_opening_call(
-    shared: Arc<Shared>,
-    endpoint: &Endpoint,
-    destination: Destination<'_>,
-    OpeningMessage { key, data, .. }: OpeningMessage,
-) -> Result<Opened, StreamError> {
-    shared.openings.early_streams.lock().insert(key, None);
-    let mut guard = CancelOnDrop(None);
-    let opening = guard.0.insert(Opening {
-        shared,
-        key,
-        call: None,
-    });
-    // Only the rare wait is part of this future, whose size every RPC pays for.
-    let start_call = || endpoint.call_when_ready(destination, &data);
-    let call = match start_call().now_or_never() {
-        Some(call) => call,
-        None => Box::pin(start_call()).await,
-    };
-    opening.call = Some(call.map_err(|error| StreamError::CallFailed(error.into()))?);
-    opening.wait_for_answer().await
 }
 
 /// An opening call at its acceptor. A drain waits for it.

@@ -22,7 +22,7 @@ use crate::backlog::Backlog;
 use crate::dispatch::run_dispatcher;
 use crate::grpc::{EncodingQueue, Target};
 use crate::link::{Link, LinkKey};
-use crate::open::{Incoming, Opened, OpeningMessage, Openings, make_opening_call};
+use crate::open::{Incoming, Opened, OpeningCall, OpeningMessage, Openings};
 use crate::wire::{ACCEPTOR_BIT, OPEN_HEADER_BYTES, OpenKind, ReplyKind};
 use crate::{Channel, Stream, StreamError};
 
@@ -55,6 +55,8 @@ pub struct Shared {
     links: Mutex<FxHashMap<LinkKey, Arc<Link>>>,
     handlers: RwLock<[Option<Handler>; 2]>,
     activities: watch::Sender<()>,
+    /// Held until the drain, because the end of the last activity takes a lock.
+    serving_activity: Mutex<Option<Activity>>,
     is_draining: AtomicBool,
     is_closed: watch::Sender<bool>,
     dispatcher: std::sync::OnceLock<AbortHandle>,
@@ -201,6 +203,7 @@ impl Transport {
         );
         owned_endpoints.push(incarnation);
         drop(owned_endpoints);
+        let (activities, serving_activity) = watch::channel(());
         let shared = Arc::new(Shared {
             endpoint: endpoint.clone(),
             encodings: EncodingQueue::new(runtime.metrics().num_workers()),
@@ -211,7 +214,8 @@ impl Transport {
             peer_timeout_ns: AtomicU64::new(DEFAULT_PEER_TIMEOUT.as_nanos() as u64),
             links: Mutex::default(),
             handlers: RwLock::default(),
-            activities: watch::Sender::new(()),
+            activities,
+            serving_activity: Mutex::new(Some(serving_activity)),
             is_draining: AtomicBool::new(false),
             is_closed: watch::Sender::new(false),
             dispatcher: Default::default(),
@@ -269,11 +273,12 @@ impl Transport {
         destination: impl Into<Destination<'a>>,
         header: &[u8],
     ) -> Result<Stream, StreamError> {
-        let shared = self.shared.clone();
+        let shared = &self.shared;
         let endpoint = shared.endpoint.with_timeout(shared.get_peer_timeout());
         let message = [&[0; OPEN_HEADER_BYTES], header].concat();
         let message = OpeningMessage::new(&shared.openings, OpenKind::Stream, message);
-        match make_opening_call(shared, &endpoint, destination.into(), message).await? {
+        let call = OpeningCall::begin(shared, &endpoint, destination.into(), &message).await?;
+        match call.await? {
             Opened::Accepted(stream) => Ok(stream),
             _ => Err(StreamError::Malformed),
         }
@@ -350,6 +355,7 @@ impl Transport {
             self.shared.is_draining.store(true, Ordering::Relaxed);
         }
         self.shared.endpoint.begin_drain();
+        self.shared.serving_activity.lock().take();
         self.shared.activities.closed().await;
     }
 

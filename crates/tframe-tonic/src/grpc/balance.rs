@@ -6,9 +6,9 @@ use tframe::{AttemptError, Delivery, Failure, FailureReason, ReplicaSet};
 use tokio::time::Instant;
 use tonic::Code;
 
-use super::client::{Answer, open_rpc, wait_for_head};
+use super::client::{Answer, decode_answer, wait_for_head};
 use crate::StreamError;
-use crate::open::OpeningMessage;
+use crate::open::{OpeningCall, OpeningMessage};
 use crate::transport::Shared;
 use crate::wire::OpenKind;
 
@@ -62,13 +62,13 @@ pub async fn open_balanced_rpc(
             false => message.copy_with_new_key(&shared.openings),
         };
         async move {
-            let answer =
-                match open_rpc(shared.clone(), &endpoint, address, message, deadline).await? {
-                    Answer::Accepted(stream) if waits_for_head => {
-                        Answer::Response(Box::pin(wait_for_head(stream, deadline)).await?)
-                    }
-                    answer => answer,
-                };
+            let call = OpeningCall::begin(shared, &endpoint, address.into(), &message).await?;
+            let answer = match decode_answer(call.await?, message.kind, deadline)? {
+                Answer::Accepted(stream) if waits_for_head => {
+                    Answer::Response(Box::pin(wait_for_head(stream, deadline)).await?)
+                }
+                answer => answer,
+            };
             match is_unavailable(&answer) {
                 true => Err(FailedAttempt::Unavailable(answer.into())),
                 false => Ok(answer),

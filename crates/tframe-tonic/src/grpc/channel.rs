@@ -1,23 +1,28 @@
 //! The service that generated clients call.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, FutureExt};
 use http::{Request, Response};
 use tframe::{BindError, Config, Endpoint, ReplicaSet};
+use tokio::time::Instant;
 use tonic::Status;
 use tonic::body::Body;
 use tower_service::Service;
 
 use super::balance::open_balanced_rpc;
+use super::body::BodySource;
 use super::client::{
     Answer, EncodedRequest, RpcResult, compute_call_timeout, continue_on_stream,
-    convert_call_error, encode_request, open_rpc,
+    convert_call_error, decode_answer, encode_request,
 };
 use super::method::MethodPattern;
-use crate::Transport;
+use crate::open::{OpeningCall, OpeningMessage};
+use crate::wire::OpenKind;
+use crate::{StreamError, Transport};
 
 /// Replaces `tonic::transport::Channel` in a generated client. Clones are cheap.
 ///
@@ -94,34 +99,88 @@ impl Channel {
         &self.0.transport
     }
 
-    async fn make_rpc(self, request: EncodedRequest, is_idempotent: bool) -> RpcResult {
-        let EncodedRequest {
-            message,
-            source,
-            deadline,
-        } = request;
+    /// An RPC to one address whose queue has capacity needs no boxed future, and frees its request at once.
+    fn begin_rpc(
+        &self,
+        message: OpeningMessage,
+        deadline: Option<Instant>,
+        is_idempotent: bool,
+    ) -> Step {
         let shared = &self.0.transport.shared;
         let timeout = compute_call_timeout(shared, deadline);
-        let answer = match &self.0.target {
-            Target::Address(address) | Target::FailFastAddress(address) => {
-                let mut endpoint = shared.endpoint.with_timeout(timeout);
-                if let Target::FailFastAddress(_) = self.0.target {
-                    endpoint = endpoint.with_fail_fast();
-                }
-                open_rpc(shared.clone(), &endpoint, *address, message, deadline).await
-            }
+        let (endpoint, address) = match &self.0.target {
+            Target::Address(address) => (shared.endpoint.with_timeout(timeout), *address),
+            Target::FailFastAddress(address) => (
+                shared.endpoint.with_timeout(timeout).with_fail_fast(),
+                *address,
+            ),
             Target::Replicas(replicas) => {
-                let mut replicas = replicas.with_timeout(timeout);
+                let (shared, mut replicas) = (shared.clone(), replicas.with_timeout(timeout));
                 if is_idempotent {
                     replicas = replicas.with_idempotent_calls();
                 }
-                Box::pin(open_balanced_rpc(shared, &replicas, message, deadline)).await
+                return Step::Answering(Box::pin(async move {
+                    open_balanced_rpc(&shared, &replicas, message, deadline).await
+                }));
             }
         };
-        match answer.map_err(|error| convert_call_error(error, deadline))? {
-            Answer::Response(result) => result,
-            Answer::Accepted(stream) => {
-                Box::pin(continue_on_stream(stream, source, deadline)).await
+        let call = OpeningCall::begin(shared, &endpoint, address.into(), &message).now_or_never();
+        match call {
+            Some(Ok(call)) => Step::Calling(call, message.kind),
+            Some(Err(error)) => Step::Answering(Box::pin(std::future::ready(Err(error)))),
+            None => {
+                let shared = shared.clone();
+                Step::Answering(Box::pin(async move {
+                    let call = OpeningCall::begin(&shared, &endpoint, address.into(), &message);
+                    decode_answer(call.await?.await?, message.kind, deadline)
+                }))
+            }
+        }
+    }
+}
+
+enum Step {
+    Calling(OpeningCall, OpenKind),
+    /// The RPC waits for capacity, or is balanced.
+    Answering(BoxFuture<'static, Result<Answer, StreamError>>),
+    /// The RPC has moved to a stream, or could not be encoded.
+    Responding(BoxFuture<'static, RpcResult>),
+}
+
+/// The future of an RPC on a [`Channel`], until its response's head. Dropping it cancels the RPC.
+pub struct ResponseFuture {
+    step: Step,
+    /// The rest of the request's body.
+    source: Option<Box<BodySource>>,
+    deadline: Option<Instant>,
+}
+
+impl std::fmt::Debug for ResponseFuture {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("ResponseFuture")
+            .finish_non_exhaustive()
+    }
+}
+
+impl Future for ResponseFuture {
+    type Output = RpcResult;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<RpcResult> {
+        let deadline = self.deadline;
+        loop {
+            let answer = match &mut self.step {
+                Step::Calling(call, kind) => ready!(call.poll_unpin(context))
+                    .and_then(|opened| decode_answer(opened, *kind, deadline)),
+                Step::Answering(answer) => ready!(answer.poll_unpin(context)),
+                Step::Responding(response) => return response.poll_unpin(context),
+            };
+            match answer.map_err(|error| convert_call_error(error, deadline))? {
+                Answer::Response(result) => return Poll::Ready(result),
+                Answer::Accepted(stream) => {
+                    let response = continue_on_stream(stream, self.source.take(), deadline);
+                    self.step = Step::Responding(Box::pin(response));
+                }
             }
         }
     }
@@ -130,7 +189,7 @@ impl Channel {
 impl Service<Request<Body>> for Channel {
     type Response = Response<Body>;
     type Error = Status;
-    type Future = BoxFuture<'static, RpcResult>;
+    type Future = ResponseFuture;
 
     fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Status>> {
         Poll::Ready(Ok(()))
@@ -140,8 +199,20 @@ impl Service<Request<Body>> for Channel {
         let is_idempotent = (self.0.idempotent_methods.iter())
             .any(|pattern| pattern.matches_path(request.uri().path()));
         match encode_request(&self.0.transport.shared, request) {
-            Ok(request) => Box::pin(self.clone().make_rpc(request, is_idempotent)),
-            Err(status) => Box::pin(std::future::ready(Err(status))),
+            Ok(EncodedRequest {
+                message,
+                source,
+                deadline,
+            }) => ResponseFuture {
+                step: self.begin_rpc(message, deadline, is_idempotent),
+                source,
+                deadline,
+            },
+            Err(status) => ResponseFuture {
+                step: Step::Responding(Box::pin(std::future::ready(Err(status)))),
+                source: None,
+                deadline: None,
+            },
         }
     }
 }

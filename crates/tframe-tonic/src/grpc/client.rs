@@ -1,13 +1,12 @@
 //! The client's side of an RPC.
 
 use std::future::poll_fn;
-use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, Response};
-use tframe::{Endpoint, FailureReason};
+use tframe::FailureReason;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tonic::body::Body;
@@ -16,7 +15,7 @@ use tonic::{Code, Status};
 use super::body::{BodySource, CompleteBody, StreamBody, Upload};
 use super::head::{MAX_HEAD_BYTES, put_request_head, take_response_head};
 use super::{create_status, parse_timeout, wait_for_deadline};
-use crate::open::{Opened, OpeningMessage, make_opening_call};
+use crate::open::{Opened, OpeningMessage};
 use crate::transport::Shared;
 use crate::wire::{ChunkKind, OPEN_HEADER_BYTES, OpenKind};
 use crate::{Stream, StreamError, StreamReceiver, StreamSender};
@@ -72,20 +71,17 @@ pub enum Answer {
     Accepted(Stream),
 }
 
-/// Makes the opening call of an RPC.
-pub async fn open_rpc(
-    shared: Arc<Shared>,
-    endpoint: &Endpoint,
-    address: SocketAddr,
-    message: OpeningMessage,
+/// Decodes the reply to an opening call of `kind`.
+pub fn decode_answer(
+    opened: Opened,
+    kind: OpenKind,
     deadline: Option<Instant>,
 ) -> Result<Answer, StreamError> {
-    let is_complete = message.kind == OpenKind::CompleteRpc;
-    match make_opening_call(shared, endpoint, address.into(), message).await? {
+    match opened {
         Opened::Complete(data) => Ok(Answer::Response(decode_response(data, |data| {
             CompleteBody::decode(data, Default::default())
         }))),
-        Opened::Partial(data, Stream { sender, receiver }) if is_complete => {
+        Opened::Partial(data, Stream { sender, receiver }) if kind == OpenKind::CompleteRpc => {
             sender.close_unused();
             Ok(Answer::Response(decode_response(data, |data| {
                 Ok(StreamBody::create_response(&data, receiver, deadline, None))

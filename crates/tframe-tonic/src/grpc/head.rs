@@ -1,8 +1,12 @@
 //! The encoding of metadata, and of the heads of requests and responses.
 
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+
 use bytes::{Buf, BufMut, Bytes};
 use http::uri::PathAndQuery;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use rustc_hash::FxBuildHasher;
 use tonic::Status;
 use tonic::body::Body;
 
@@ -11,6 +15,9 @@ const MAX_METADATA_BYTES: usize = 60 << 10;
 const FIELD_OVERHEAD_BYTES: usize = 32;
 /// The longest encoding of a response's head.
 pub const MAX_HEAD_BYTES: usize = MAX_METADATA_BYTES + 3;
+
+const PATH_CACHE_LENGTH: usize = 64;
+const MAX_CACHED_PATH_BYTES: usize = 256;
 
 const END_TAG: u8 = 0;
 const LITERAL_TAG: u8 = 1;
@@ -61,9 +68,37 @@ fn put_text(buffer: &mut Vec<u8>, text: &[u8]) {
     buffer.put_slice(text);
 }
 
-fn take_text(data: &mut Bytes) -> Option<Bytes> {
+fn take_text<'a>(data: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = usize::from(data.try_get_u16().ok()?);
-    (length <= data.len()).then(|| data.split_to(length))
+    data.split_off(..length)
+}
+
+/// Applies `decode` to the start of `data`, and removes what it has read. Splitting `data` would change its
+/// reference count for every field.
+fn take_prefix<T>(data: &mut Bytes, decode: impl FnOnce(&mut &[u8]) -> T) -> T {
+    let mut rest = &data[..];
+    let result = decode(&mut rest);
+    data.advance(data.len() - rest.len());
+    result
+}
+
+/// A path is copied and validated only if it is not in a direct-mapped cache.
+fn parse_path(text: &[u8]) -> Option<PathAndQuery> {
+    thread_local! {
+        static CACHE: RefCell<[Option<PathAndQuery>; PATH_CACHE_LENGTH]> =
+            const { RefCell::new([const { None }; PATH_CACHE_LENGTH]) };
+    }
+    let parse_text = || PathAndQuery::try_from(text).ok();
+    if text.len() > MAX_CACHED_PATH_BYTES {
+        return parse_text();
+    }
+    CACHE.with_borrow_mut(|cache| {
+        let entry = &mut cache[FxBuildHasher.hash_one(text) as usize % PATH_CACHE_LENGTH];
+        if (entry.as_ref()).is_none_or(|path| path.as_str().as_bytes() != text) {
+            *entry = parse_text();
+        }
+        entry.clone()
+    })
 }
 
 pub fn put_metadata(buffer: &mut Vec<u8>, metadata: &HeaderMap) -> Result<(), Status> {
@@ -85,13 +120,13 @@ pub fn put_metadata(buffer: &mut Vec<u8>, metadata: &HeaderMap) -> Result<(), St
     Ok(())
 }
 
-fn take_field(tag: u8, data: &mut Bytes) -> Option<(HeaderName, HeaderValue)> {
+fn take_field(tag: u8, data: &mut &[u8]) -> Option<(HeaderName, HeaderValue)> {
     let (name, value) = match tag {
-        LITERAL_TAG => (HeaderName::from_bytes(&take_text(data)?).ok()?, None),
+        LITERAL_TAG => (HeaderName::from_bytes(take_text(data)?).ok()?, None),
         _ => TABLE.get(usize::from(tag - FIRST_TABLE_TAG))?.clone(),
     };
     // A copy, because metadata can outlive the message's buffer by far.
-    let value = value.or_else(|| HeaderValue::from_bytes(&take_text(data)?).ok())?;
+    let value = value.or_else(|| HeaderValue::from_bytes(take_text(data)?).ok())?;
     Some((name, value))
 }
 
@@ -100,7 +135,7 @@ pub fn take_metadata(data: &mut Bytes) -> Result<HeaderMap, Status> {
     loop {
         let field = match data.try_get_u8() {
             Ok(END_TAG) => return Ok(metadata),
-            Ok(tag) => take_field(tag, data),
+            Ok(tag) => take_prefix(data, |data| take_field(tag, data)),
             Err(_) => None,
         };
         let (name, value) = field.ok_or_else(|| report_malformed("metadata field"))?;
@@ -116,9 +151,9 @@ pub fn put_request_head(buffer: &mut Vec<u8>, head: &http::request::Parts) -> Re
 }
 
 pub fn take_request_head(data: &mut Bytes) -> Result<http::Request<Body>, Status> {
-    let path = take_text(data)
-        .filter(|path| path.starts_with(b"/"))
-        .and_then(|path| PathAndQuery::try_from(&path[..]).ok());
+    let path = take_prefix(data, |data| {
+        parse_path(take_text(data).filter(|path| path.starts_with(b"/"))?)
+    });
     let mut request = http::Request::new(Body::empty());
     *request.method_mut() = http::Method::POST;
     *request.version_mut() = http::Version::HTTP_2;

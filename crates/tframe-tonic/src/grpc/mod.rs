@@ -17,7 +17,7 @@ use http::{HeaderMap, HeaderName};
 use tframe::{Delivery, FailureReason};
 use tonic::{Code, Status};
 
-pub use self::channel::{Channel, Target};
+pub use self::channel::{Channel, ResponseFuture, Target};
 pub use self::encoding::EncodingQueue;
 pub use self::method::{MethodPattern, MethodPatternError};
 use crate::StreamError;
