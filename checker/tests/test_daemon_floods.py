@@ -9,7 +9,6 @@ from contextlib import suppress
 import pytest
 from test_daemon import start_attached_pair
 
-from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import by_address
 from tframe_checker.network import PORT
@@ -46,7 +45,7 @@ def check_sends_during_floods(lab: Lab, client_count: int, records: list[bytes])
         with suppress(OSError):
             connection.shutdown(socket.SHUT_RDWR)
         thread.join()
-    require_promise(all(outcome.event == "confirmed" for outcome in outcomes), f"outcomes: {set(outcomes)}")
+    assert all(outcome.event == "confirmed" for outcome in outcomes), f"outcomes: {set(outcomes)}"
     assert flood_count, "every flood ended before the outcomes"
 
 
@@ -55,7 +54,6 @@ def test_floods_of_duplicates_fail_no_send_to_another_client(lab: Lab) -> None:
 
 
 @pytest.mark.full
-@expect_failure("flooded-clients-stall-worker", is_race=True)
 def test_floods_of_scattered_numbers_fail_no_send_to_another_client(lab: Lab) -> None:
     generator = random.Random(lab.cluster.seed)
 

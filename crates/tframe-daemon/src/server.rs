@@ -317,6 +317,7 @@ impl Server {
             packets,
             caller,
             _device_entry: device_entry,
+            slow_until: 0,
         })));
         Ok(())
     }

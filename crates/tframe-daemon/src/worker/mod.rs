@@ -33,6 +33,11 @@ const IDLE_CLIENT_NS: Nanos = 10_000_000;
 /// After a longer gap between rounds, the devices are emptied before any timer runs.
 const LATE_ROUND_NS: Nanos = 1_000_000;
 const MAX_BATCHES_PER_ROUND: usize = 256;
+/// A pass is bounded by bytes, and a faulty peer can make those take 40 ms. The clients with a longer pass than this
+/// share that much of each round, so that together they delay another client by little more than one pass.
+const SLOW_PASS_NS: Nanos = 2_000_000;
+/// A client stays among those for this long, so that a short pass between its slow ones does not exempt it.
+const SLOW_CLIENT_NS: Nanos = 1_000_000_000;
 
 /// Which clients a snapshot covers. `None` matches all.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +52,8 @@ pub(crate) struct Client {
     pub(crate) caller: Arc<Caller>,
     /// Dropped after the client's use of the device.
     pub(crate) _device_entry: Option<Arc<DeviceEntry>>,
+    /// The end of its last slow pass, plus `SLOW_CLIENT_NS`.
+    pub(crate) slow_until: Nanos,
 }
 
 impl Client {
@@ -80,7 +87,12 @@ impl Client {
             }
             return Some((false, wake_time));
         }
+        let start_time = read_clock();
         let result = endpoint.run_pass();
+        let end_time = read_clock();
+        if end_time - start_time > SLOW_PASS_NS {
+            self.slow_until = end_time + SLOW_CLIENT_NS;
+        }
         let is_busy = result
             .inspect_err(|error| self.caller.report_error(error))
             .ok()?;
@@ -199,6 +211,8 @@ struct Worker {
     /// Clients that had work in the last round.
     busy_client_count: usize,
     busy_ns: Nanos,
+    /// The index at which the rotation of the slow clients continues.
+    next_slow_index: usize,
 }
 
 impl Worker {
@@ -216,6 +230,7 @@ impl Worker {
             socket_poll_at: 0,
             busy_client_count: 0,
             busy_ns: 0,
+            next_slow_index: 0,
         })
     }
 
@@ -377,7 +392,7 @@ impl Worker {
             .collect()
     }
 
-    /// Reads the devices, and gives each client that has work one pass. Returns when the next has work.
+    /// Reads the devices, and gives each client that has work one pass, or a slow one its turn. Returns when the next has work.
     fn run_round(&mut self) -> Nanos {
         let now = read_clock();
         let elapsed_ns = now - std::mem::replace(&mut self.round_time, now);
@@ -403,18 +418,52 @@ impl Worker {
             self.socket_poll_at = now + SOCKET_INTERVAL_NS;
             self.poll_sockets();
         }
-        let mut wake_time = Nanos::MAX;
+        let (mut wake_time, mut slow_indices) = (Nanos::MAX, Vec::new());
         for index in 0..self.clients.capacity() {
-            match self.call_client(index, |client| client.run_turn(now)) {
-                Some(Some((is_busy, client_time))) => {
-                    self.busy_client_count += usize::from(is_busy);
-                    wake_time = wake_time.min(client_time);
-                }
-                Some(None) => self.remove_client(index),
+            match self
+                .clients
+                .get(index)
+                .map(|client| now < client.slow_until)
+            {
+                Some(true) => slow_indices.push(index),
+                Some(false) => wake_time = wake_time.min(self.serve_client(now, index)),
                 None => {}
             }
         }
+        if !slow_indices.is_empty() {
+            wake_time = wake_time.min(self.serve_slow_clients(now, slow_indices));
+        }
         wake_time
+    }
+
+    /// Returns when the next of the clients at `indices` has work.
+    #[cold]
+    fn serve_slow_clients(&mut self, now: Nanos, mut indices: Vec<usize>) -> Nanos {
+        let (mut wake_time, end_time) = (Nanos::MAX, read_clock() + SLOW_PASS_NS);
+        let served_count = indices.partition_point(|&index| index < self.next_slow_index);
+        indices.rotate_left(served_count);
+        for index in indices {
+            wake_time = wake_time.min(self.serve_client(now, index));
+            self.next_slow_index = index + 1;
+            if read_clock() > end_time {
+                return now;
+            }
+        }
+        wake_time
+    }
+
+    /// Returns when the client at `index` next has work.
+    #[inline]
+    fn serve_client(&mut self, now: Nanos, index: usize) -> Nanos {
+        match self.call_client(index, |client| client.run_turn(now)) {
+            Some(Some((is_busy, wake_time))) => {
+                self.busy_client_count += usize::from(is_busy);
+                return wake_time;
+            }
+            Some(None) => self.remove_client(index),
+            None => {}
+        }
+        Nanos::MAX
     }
 
     fn poll_sockets(&mut self) {

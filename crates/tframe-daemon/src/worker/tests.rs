@@ -88,6 +88,7 @@ fn attach_client(
         packets,
         caller: Arc::default(),
         _device_entry: None,
+        slow_until: 0,
     }));
     application.join().unwrap().unwrap().remove(0)
 }
