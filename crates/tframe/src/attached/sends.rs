@@ -1,10 +1,11 @@
 //! The sends of an attached endpoint that have no outcome. Each gets one, whatever happens to the daemon.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
 use bytes::Bytes;
-use rustc_hash::FxHashSet;
-use tframe_proto::{Delivery, Event, FailureReason, Limits, Nanos};
+use rustc_hash::FxHashMap;
+use tframe_proto::{Delivery, Event, FailureReason, Limits, Nanos, PeerIdentity};
 
 use crate::interface::{Command, Operation, Target};
 use crate::sends::{Charge, SendEntry, SendTable};
@@ -77,7 +78,8 @@ pub(super) struct OpenSends {
     /// A cancellation builds it, so that other applications do not pay for it.
     tag_index: Option<TagIndex>,
     /// The peers of earlier engines that the current one does not know yet. Sends to them stay `Unsent`.
-    awaited_names: FxHashSet<String>,
+    /// The first such send takes the peer's address and dials it, because a killed daemon resets no flow.
+    awaited_names: FxHashMap<String, Option<SocketAddr>>,
     /// Until when that applies to new sends.
     names_awaited_until: Nanos,
 }
@@ -91,7 +93,7 @@ impl OpenSends {
             copy_deadline: 0,
             has_deferred: false,
             tag_index: None,
-            awaited_names: FxHashSet::default(),
+            awaited_names: FxHashMap::default(),
             names_awaited_until: 0,
         }
     }
@@ -106,12 +108,16 @@ impl OpenSends {
         })
     }
 
-    /// Reports the end of an engine that knew the peers with `names`.
-    pub(super) fn await_names(&mut self, now: Nanos, names: impl Iterator<Item = String>) {
+    /// Reports the end of an engine that knew `peers`.
+    pub(super) fn await_names<'a>(
+        &mut self,
+        now: Nanos,
+        peers: impl Iterator<Item = &'a PeerIdentity>,
+    ) {
         if now >= std::mem::replace(&mut self.names_awaited_until, Nanos::MAX) {
             self.awaited_names.clear();
         }
-        self.awaited_names.extend(names);
+        (self.awaited_names).extend(peers.map(|peer| (peer.name.clone(), Some(peer.address))));
     }
 
     pub(super) fn record_reattachment(&mut self, now: Nanos) {
@@ -119,12 +125,20 @@ impl OpenSends {
     }
 
     pub(super) fn is_name_awaited(&self, now: Nanos, name: &str) -> bool {
-        now < self.names_awaited_until && self.awaited_names.contains(name)
+        now < self.names_awaited_until && self.awaited_names.contains_key(name)
+    }
+
+    /// Returns the dial for a send that waits for the peer with `name`, once.
+    pub(super) fn take_dial(&mut self, name: &str) -> Option<Command> {
+        self.awaited_names
+            .get_mut(name)?
+            .take()
+            .map(Command::Connect)
     }
 
     /// Reports that the engine knows a peer with `name`.
     pub(super) fn handle_peer(&mut self, name: &str) {
-        self.has_deferred |= self.awaited_names.remove(name);
+        self.has_deferred |= self.awaited_names.remove(name).is_some();
     }
 
     /// Like [`resolve_send`](Self::resolve_send), for a failure.
@@ -304,12 +318,12 @@ impl OpenSends {
         failures
     }
 
-    /// Returns the submissions that have waited, for an engine that `is_draining` or not.
+    /// Returns the submissions that have waited, for an engine that `is_draining` or not, and the dials of awaited names.
     pub(super) fn take_unsent(
         &mut self,
         is_draining: bool,
     ) -> impl Iterator<Item = (Command, Bytes)> {
-        let awaited_names = &self.awaited_names;
+        let awaited_names = &mut self.awaited_names;
         self.table.iter_mut().filter_map(move |entry| {
             let SendEntry {
                 tag,
@@ -322,9 +336,13 @@ impl OpenSends {
             };
             let (operation, is_fail_fast, payload) = (**unsent).clone();
             if !is_fail_fast
-                && matches!(target, Target::Name(name) if awaited_names.contains(&**name))
+                && let Target::Name(name) = target
+                && let Some(address) = awaited_names.get_mut(&**name)
             {
-                return None;
+                return Some((
+                    Command::Connect(address.take_if(|_| !is_draining)?),
+                    Bytes::new(),
+                ));
             }
             send.state = match is_draining {
                 true => SendState::Released(unsent.clone()),
