@@ -204,3 +204,25 @@ of the calls failed. `journal/fleet-runs.md` has the options and the other runs.
 | A 1 KB wall-clock incast finishes within 1.1 times the minimum | 2.6 times | 200 processes take longer to wake than the link needs |
 | No more failed calls than `tcp-tuned` under faults | 0.75% against 0.35% on 100 machines | Redialling 3,600 sessions on two cores takes up to 3 s; a killed process sends no FIN |
 | A run on 1,000 machines | The largest run with records has 205 | The records of the one run on 1,000 were lost |
+
+## The service benchmark, at f4fef28 or earlier
+
+The [service benchmark](../docs/benchmarks.md#services) runs a `recv` loop with default settings. CPU use, in
+percent of a core, is the median of three runs of its `cpu` suite:
+
+| Calls/s | Server | Client | p50 | tonic's server | tonic's client | tonic's p50 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000 | 11.2 | 14.2 | 0.27 ms | 10.5 | 16.8 | 0.29 ms |
+| 10,000 | 49 | 58 | 0.26 ms | 51 | 81 | 0.35 ms |
+
+The other figures are single runs on a shared machine.
+
+| Case | Result |
+| --- | --- |
+| `overload server short 50ms`, 2 and 10 times | Goodput 1.0 of the capacity or more; 99.9% of the excess refused |
+| `overload link 50ms`, 2 times, one sender | Goodput 0.84–1.06 framed, and 0.38–0.91 in fallback |
+| `overload link 50ms`, 10 times, 200 senders | Goodput 0–0.2, in an earlier version |
+| `isolation long`: paused, dead, greedy | Another client's p99 is 4.5, 5.6 and 15 ms; alone, 4.2–9.5 |
+| `shared-cores` with 1, 8 and 40 busy loops | Short p99 1.4, 1.9 and 1.4 times kernel TCP's; 4 MiB goodput 0.90, 0.35 and 0.46 of it |
+
+In a cold start of 100 saturated machines, up to 16% of the calls failed.
