@@ -13,6 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tonic::transport::server::TcpIncoming;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+const WATCH_INTERVAL: Duration = Duration::from_millis(2);
 const WARM_UP_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Parser)]
@@ -61,6 +62,8 @@ enum Command {
     },
     /// Open idle streams and one RPC without a response, print `ready`, and wait to be killed
     Hold { stream_count: usize },
+    /// Print the number of the server's open handlers, and again at each change
+    Watch,
 }
 
 fn read_cpu_time() -> Duration {
@@ -133,6 +136,16 @@ async fn run_client(
             client
                 .poll_flight_info(arrow_flight::FlightDescriptor::new_cmd(""))
                 .await?;
+        }
+        Command::Watch => {
+            let mut previous_count = None;
+            loop {
+                let count = flight::count_open_handlers(channels[0].clone()).await?;
+                if previous_count.replace(count) != Some(count) {
+                    println!("{count}");
+                }
+                tokio::time::sleep(WATCH_INTERVAL).await;
+            }
         }
     }
     Ok(())

@@ -19,8 +19,9 @@ use crate::StreamError;
 use crate::transport::Shared;
 
 /// An idle stream holds no call that could fail, and a peer that discards streams while the path is down
-/// cannot say so. Each side therefore asks at this interval, with one short message per peer.
-pub const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
+/// cannot say so. Each side therefore asks at this interval, with one short message per peer. The endpoint
+/// needs up to 300 ms after that message to find that the peer was killed, and the promise is one second.
+pub const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay before a frame that an overloaded peer has refused is sent again.
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 /// Bytes of long data frames without a receipt. It also paces the producers of all streams to the peer.
