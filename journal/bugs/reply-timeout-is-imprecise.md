@@ -14,7 +14,7 @@ The early case is from reading the code; the unit test forces that order.
 
 **Open: 130 ms late, seed 30132654.** Every byte that the server ever got from that caller was late. On a stream with 21% loss, the hello and `Bind` each waited 204 ms
 for a retransmission, the only later clock reading waited 109 ms behind them, and the caller had exited. The server has the same readings in a run in which
-its own packets were late instead, and there an earlier timeout would lose a reply that the caller awaits. `reply_to_a_delayed_request_times_out_with_its_call` was the expected failure, until [other dial ports](../dial-ports.md) changed that seed's losses.
+its own packets were late instead, and there an earlier timeout would lose a reply that the caller awaits. `reply_to_a_delayed_request_times_out_with_its_call` was the expected failure, until [other dial ports](../dial-ports.md) changed that seed's losses. `lost_reply_times_out_with_its_call_although_every_packet_of_its_caller_is_late` now forces the order.
 
 **A wrong guess.** I added the initiator's clock to its hello, so that one lost `Bind` would not delay every reading. The seed still failed, because its hello was late too, and I removed the field.
 

@@ -209,3 +209,62 @@ fn refusal_that_is_lost_with_its_path_is_repeated() {
         [(FailureReason::TooLarge, Delivery::No)]
     );
 }
+
+/// Returns how long after its call's deadline a lost reply fails, if all of the caller's bytes take `delay_ms`.
+fn measure_reply_lateness_ms(delay_ms: u64) -> u64 {
+    const TIMEOUT_MS: u64 = 3000;
+    let (mut pair, mut queue) = (Pair::new(), std::collections::VecDeque::new());
+    pair.engines[0].set_forced_tcp(pair.now, None, true);
+    start_call(&mut pair, 10, TIMEOUT_MS * MILLISECOND);
+    for time_ms in 0..2 * TIMEOUT_MS {
+        for side in 0..2 {
+            let (engine, mut packets) = (&mut pair.engines[side], Packets::default());
+            engine.handle_timers(pair.now);
+            match engine.poll_event(pair.now) {
+                Some(Event::Message(request)) => {
+                    let options = SendOptions::default();
+                    (engine.reply(pair.now, request.id, b"reply".into(), options)).unwrap();
+                    pair.is_disconnected = true;
+                }
+                Some(Event::Failed { .. }) if side == 1 => {
+                    return time_ms
+                        .checked_sub(TIMEOUT_MS)
+                        .expect("the reply has failed early");
+                }
+                _ => {}
+            }
+            engine.transmit(pair.now, &mut packets);
+            if side == 0 {
+                queue.push_back(std::mem::take(&mut packets.1));
+                packets.1 = (time_ms >= delay_ms)
+                    .then(|| queue.pop_front())
+                    .flatten()
+                    .unwrap_or_default();
+            }
+            packets.1.retain(|_| !pair.is_disconnected);
+            pair.run_streams(side, packets.1);
+        }
+        pair.now += MILLISECOND;
+    }
+    panic!("the reply has no outcome");
+}
+
+#[test]
+fn lost_reply_is_late_by_no_more_than_the_delay_from_its_caller() {
+    for delay_ms in [0, 40, 110] {
+        let lateness_ms = measure_reply_lateness_ms(delay_ms);
+        assert!(
+            lateness_ms <= delay_ms + 30,
+            "{lateness_ms} ms at a delay of {delay_ms} ms"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "journal/bugs/reply-timeout-is-imprecise.md")]
+fn lost_reply_times_out_with_its_call_although_every_packet_of_its_caller_is_late() {
+    assert!(
+        measure_reply_lateness_ms(110) <= 50,
+        "see journal/bugs/reply-timeout-is-imprecise.md"
+    );
+}
