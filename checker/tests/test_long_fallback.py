@@ -3,7 +3,7 @@
 import pytest
 
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, by_name
 from tframe_checker.network import FRAMED, Network
@@ -73,9 +73,7 @@ def test_stream_outlasts_the_kernels_mtu_probing(lab: Lab) -> None:
     check_long_message(lab, network, 3000, 10_000, "tcp_only = true")
 
 
-@expect_failure("stream-defeats-mtu-probing", is_race=True)
 def test_attached_clients_stream_passes_an_mtu_black_hole(lab: Lab) -> None:
-    """It passes if the server redials first."""
     network, cluster = lab.create_network(), lab.cluster
     for host in network.hosts:
         host.set_offloads("tso off gso off gro off")

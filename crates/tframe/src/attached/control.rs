@@ -43,6 +43,7 @@ pub(super) enum DaemonMessage {
         stream: u64,
         remote: ScopedAddress,
         local_port: Option<u16>,
+        mss_limit: Option<u16>,
     },
     /// The daemon exits by this time. The client shuts its engine down, and keeps new sends for the next.
     Drain { deadline: Nanos },

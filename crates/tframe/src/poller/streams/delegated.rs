@@ -12,8 +12,8 @@ use tframe_proto::{Engine, Nanos, StreamId};
 
 use super::{Dial, Streams};
 
-/// A stream, and the arguments of `Ports::connect_stream` that the daemon's interface carries.
-type DialRequest = (StreamId, SocketAddr, Option<u16>);
+/// A stream, and the arguments of `Ports::connect_stream`.
+type DialRequest = (StreamId, SocketAddr, Option<u16>, Option<u16>);
 
 #[derive(Default)]
 pub(super) struct DelegatedDials {
@@ -23,8 +23,14 @@ pub(super) struct DelegatedDials {
 }
 
 impl DelegatedDials {
-    pub(super) fn request_dial(&mut self, id: StreamId, dial: Dial, local_port: Option<u16>) {
-        self.unsent.push_back((id, dial.0, local_port));
+    pub(super) fn request_dial(
+        &mut self,
+        id: StreamId,
+        dial: Dial,
+        local_port: Option<u16>,
+        mss_limit: Option<u16>,
+    ) {
+        self.unsent.push_back((id, dial.0, local_port, mss_limit));
         self.pending.insert(id, dial);
     }
 
