@@ -37,11 +37,6 @@ struct ReceiptFrame {
 }
 
 #[inline(always)]
-fn has_four_bytes(number: u64) -> bool {
-    (TWO_BYTE_END as u64..FOUR_BYTE_END).contains(&number)
-}
-
-#[inline(always)]
 fn encode_number(number: u64) -> U32 {
     U32::new(number as u32 | FOUR_BYTE_PREFIX)
 }
@@ -75,7 +70,7 @@ pub(super) fn write_message_header(
         }
     }
     match role {
-        _ if !has_four_bytes(number) || length >= TWO_BYTE_END => return false,
+        _ if number >= FOUR_BYTE_END || length >= TWO_BYTE_END => return false,
         Role::OneWay { deadline_us } | Role::Request { deadline_us } => {
             let frame_type = MESSAGE + u8::from(matches!(role, Role::Request { .. }));
             let deadline = U64::new(deadline_us | !MAX_INTEGER);
@@ -95,7 +90,7 @@ pub(super) fn write_message_header(
 #[inline(always)]
 pub(super) fn write_receipt(buffer: &mut Vec<u8>, numbers: &Range<u64>) -> bool {
     let count = numbers.end - numbers.start;
-    let has_room = has_four_bytes(numbers.start) && count < ONE_BYTE_END;
+    let has_room = numbers.start < FOUR_BYTE_END && count < ONE_BYTE_END;
     if has_room {
         let frame = ReceiptFrame {
             frame_type: RECEIPT,
