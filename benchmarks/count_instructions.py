@@ -61,15 +61,18 @@ def get_child(process_id: int) -> int:
     return int(Path(f"/proc/{process_id}/task/{process_id}/children").read_text())
 
 
-def wait_for_warm_thread(rate: subprocess.Popen[bytes]) -> int:
-    """Returns the host's first thread that has run for WARM_UP_NS."""
+def wait_for_warm_thread(rate: subprocess.Popen[bytes], skipped_count: int) -> int:
+    """Returns the host's first thread that has run for WARM_UP_NS, after `skipped_count` others."""
     deadline = time.monotonic() + START_TIMEOUT_S
+    warm_ids: set[str] = set()
     while rate.poll() is None and time.monotonic() < deadline:
         time.sleep(0.05)
         with contextlib.suppress(OSError, ValueError):
             for task in Path(f"/proc/{get_child(rate.pid)}/task").iterdir():
                 if int((task / "schedstat").read_text().split()[0]) > WARM_UP_NS:
-                    return int(task.name)
+                    warm_ids.add(task.name)
+                    if len(warm_ids) > skipped_count:
+                        return int(task.name)
     raise RuntimeError("tframe rate did not reach its measured interval")
 
 
@@ -132,7 +135,7 @@ def sample_passes(passes: Iterator[Pass], is_empty: bool) -> tuple[list[int], in
     return total.addresses, total.packet_count
 
 
-def trace_rate(binary: Path, subject: str, poll_offset: int) -> dict[str, float]:
+def trace_rate(binary: Path, subject: str, poll_offset: int, skipped_count: int) -> dict[str, float]:
     options = ["--device", "dpdk", "--duration-ms", "4000", *RATE_OPTIONS[subject], "--baselines"]
     allowed_cpus = sorted(os.sched_getaffinity(0))
     traced_ids: list[int] = []
@@ -140,7 +143,7 @@ def trace_rate(binary: Path, subject: str, poll_offset: int) -> dict[str, float]
     rate = subprocess.Popen([binary, "rate", *options], stderr=subprocess.DEVNULL, start_new_session=True)
     try:
         os.sched_setaffinity(0, allowed_cpus[-1:])
-        thread_id = wait_for_warm_thread(rate)
+        thread_id = wait_for_warm_thread(rate, skipped_count)
         # The other threads would request status snapshots and update routes, in real time.
         for traced_id in map(int, os.listdir(f"/proc/{thread_id}/task")):
             call_ptrace(PTRACE_SEIZE, traced_id)
@@ -175,8 +178,11 @@ def count_instructions(binary: Path, subject: str) -> dict[str, float]:
         int(re.findall(rf"^(\w+) \w tframe_{name}_burst$", symbols, re.M)[0], 16)
         for name in ("receive", "transmit")
     )
+    skipped_count = 0
     for _ in range(ATTEMPT_COUNT):
-        counts = trace_rate(binary, subject, poll_offset)
+        counts = trace_rate(binary, subject, poll_offset, skipped_count)
+        # A sample without packets is of the thread that connects to the peers, if that takes long.
+        skipped_count |= not counts
         # After a preemption the host reads all its input before it sends, and the count is too low.
         if subject == "empty-pass" or counts.get(hex(transmit_offset), 0) >= counts.get(hex(poll_offset), 1):
             return counts
