@@ -38,7 +38,8 @@ pub fn prefetch_lines<const LINES: u64>(start: *const u8) {
 #[inline(always)]
 pub fn prefetch_value<T>(value: *const T) {
     // The value need not start on a cache line.
-    prefetch_bytes(value.cast(), size_of::<T>() + CACHE_LINE_BYTES - 8);
+    let max_offset = CACHE_LINE_BYTES.saturating_sub(align_of::<T>());
+    prefetch_bytes(value.cast(), size_of::<T>() + max_offset);
 }
 
 /// Starts to load the first cache line of `slice[index]`. `index` may be out of bounds.

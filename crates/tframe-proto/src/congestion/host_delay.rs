@@ -101,8 +101,12 @@ impl InterruptDelay {
     /// Adds the excess of any round trip over its path's minimum.
     #[inline(always)]
     pub fn add_round_trip(&mut self, delay: Nanos, threshold_ns: Nanos) {
-        let step = if delay > threshold_ns { 1 } else { -1 };
-        self.slow_round_trip_count = self.slow_round_trip_count.saturating_add(step);
+        let count = &mut self.slow_round_trip_count;
+        if delay > threshold_ns {
+            *count = count.saturating_add(1);
+        } else if *count != i8::MIN {
+            *count -= 1;
+        }
     }
 
     pub fn has_slow_round_trips(&self) -> bool {

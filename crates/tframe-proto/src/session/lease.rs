@@ -26,6 +26,19 @@ fn convert_to_nanos(clock_us: u64) -> i64 {
     (clock_us.min(MAX_CLOCK_US) * MICROSECOND) as i64
 }
 
+/// Returns `time`, which is not negative, plus `offset_ns`, and at least 0.
+#[inline(always)]
+fn add_offset(time: i64, offset_ns: i64) -> Nanos {
+    // A branch takes a quarter of the instructions of a saturating addition and a maximum.
+    match time.wrapping_add(offset_ns) {
+        sum @ 0.. => sum as Nanos,
+        _ => {
+            std::hint::cold_path();
+            time.saturating_add(offset_ns).max(0) as Nanos
+        }
+    }
+}
+
 /// Returns the least that any clock advances while another advances by `duration`.
 #[inline(always)]
 fn subtract_drift(duration: i64) -> i64 {
@@ -130,11 +143,10 @@ impl Lease {
     /// Converts a time on the peer's clock to this endpoint's, if the offset is known.
     #[inline(always)]
     pub fn convert_peer_time(&self, peer_clock_us: u64) -> Option<Nanos> {
-        Some(
-            convert_to_nanos(peer_clock_us)
-                .saturating_add(self.clock_offset_ns?)
-                .max(0) as Nanos,
-        )
+        Some(add_offset(
+            convert_to_nanos(peer_clock_us),
+            self.clock_offset_ns?,
+        ))
     }
 
     /// Like `convert_peer_time`, but the peer's clock has reached `peer_clock_us` at the result. That is late by
@@ -142,12 +154,20 @@ impl Lease {
     #[inline(always)]
     pub fn compute_latest_time(&self, peer_clock_us: u64) -> Option<Nanos> {
         let get_first_offset = || {
+            std::hint::cold_path();
             (self.untimed_reading).map(|(clock_us, time)| time as i64 - convert_to_nanos(clock_us))
         };
-        let offset_ns =
-            (self.upper_offset_ns.or_else(get_first_offset)).max(self.clock_offset_ns)?;
-        let time = convert_to_nanos(peer_clock_us).saturating_add(offset_ns);
-        Some(time.max(0) as Nanos)
+        let offset_ns = match (
+            self.upper_offset_ns.or_else(get_first_offset),
+            self.clock_offset_ns,
+        ) {
+            (Some(upper_ns), Some(estimate_ns)) => upper_ns.max(estimate_ns),
+            (upper_ns, estimate_ns) => {
+                std::hint::cold_path();
+                upper_ns.or(estimate_ns)?
+            }
+        };
+        Some(add_offset(convert_to_nanos(peer_clock_us), offset_ns))
     }
 
     /// Returns how much later than a result of `convert_peer_time` the true time may be, until further echoes.
@@ -160,7 +180,7 @@ impl Lease {
     #[inline(always)]
     pub fn bound_peer_time(&self, peer_clock_us: u64) -> Nanos {
         self.proven_offset_ns.map_or(0, |offset| {
-            (subtract_drift(convert_to_nanos(peer_clock_us)) + offset).max(0) as Nanos
+            add_offset(subtract_drift(convert_to_nanos(peer_clock_us)), offset)
         })
     }
 
@@ -231,9 +251,15 @@ impl Lease {
     /// Adds a token and an echo to a record that is being sent anyway.
     #[inline(always)]
     pub fn append_frames(&mut self, now: Nanos, record: &mut StoredRecord, capacity: usize) {
-        if (now >= self.next_token_at || self.is_echo_due)
-            && record.has_room(MAX_CONTROL_BYTES, capacity)
-        {
+        if now >= self.next_token_at || self.is_echo_due {
+            self.append_due_frames(now, record, capacity);
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn append_due_frames(&mut self, now: Nanos, record: &mut StoredRecord, capacity: usize) {
+        if record.has_room(MAX_CONTROL_BYTES, capacity) {
             if now >= self.next_token_at {
                 self.create_token(now, false).encode(&mut record.bytes);
             }

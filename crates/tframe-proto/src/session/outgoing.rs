@@ -205,6 +205,8 @@ impl Body {
     }
 }
 
+/// It fills two cache lines.
+#[repr(align(64))]
 pub struct Outgoing {
     pub(super) submission: Submission,
     pub(super) body: Body,

@@ -33,6 +33,15 @@ impl Entry<'_> {
     };
 }
 
+#[inline(always)]
+fn get_subflow_index(route: Option<Route>) -> u32 {
+    let Some(Route::Peer(index)) = route else {
+        std::hint::cold_path();
+        return NO_SUBFLOW;
+    };
+    index
+}
+
 impl Engine {
     /// Like [`handle_packet`](Self::handle_packet) for each of `packets`, and faster.
     ///
@@ -124,25 +133,17 @@ impl Engine {
     /// Returns the subflow that `packet` appears to be for, or `NO_SUBFLOW`.
     #[inline(always)]
     fn find_subflow_index(&self, packet: &[u8]) -> u32 {
-        let route = if let Some([source, _]) = Ipv4Key::read_packet(packet) {
-            // The application may soon send to the source.
-            self.group
-                .prefetch_ipv4_address(source.without_local_port());
-            self.data.flows.ipv4.get(source)
-        } else {
-            self.find_other_route(packet)
+        let Some([source, _]) = Ipv4Key::read_packet(packet) else {
+            return self.find_other_index(packet);
         };
-        if let Some(Route::Peer(index)) = route {
-            index
-        } else {
-            NO_SUBFLOW
-        }
+        // The application may soon send to the source.
+        (self.group).prefetch_ipv4_address(source.without_local_port());
+        get_subflow_index(self.data.flows.ipv4.get(source))
     }
 
     #[inline(never)]
-    fn find_other_route(&self, packet: &[u8]) -> Option<Route> {
-        self.data
-            .flows
-            .find_route(&Segment::parse(packet, true).ok()?)
+    fn find_other_index(&self, packet: &[u8]) -> u32 {
+        let segment = Segment::parse(packet, true).ok();
+        get_subflow_index(segment.and_then(|segment| self.data.flows.find_route(&segment)))
     }
 }
