@@ -10,7 +10,7 @@ use crate::engine::Engine;
 use crate::event::{Event, MessageId, PathKind, PeerEvent};
 use crate::path::{Cursor, Flow, MAX_SHORT_RECORD_BYTES, Path, PathLoss};
 use crate::session::{Announcement, ConfirmationLog, Phase, QueueTimes, Ticket};
-use crate::wire::frame::{Frame, MESSAGE, PROBE, RECEIPT, REPLY, REQUEST, Reader, Role};
+use crate::wire::frame::{Frame, MESSAGE, PADDING, PROBE, RECEIPT, REPLY, REQUEST, Reader, Role};
 use crate::wire::packet::Segment;
 use crate::wire::record::AckPolicy;
 
@@ -167,11 +167,11 @@ impl Engine {
                 return Ok(self.read_message::<MESSAGE>(now, index, reader, recipient));
             }
             Some(&PROBE) => return Ok(self.read_message::<PROBE>(now, index, reader, recipient)),
-            _ => {}
-        }
-        match reader.read_frame() {
-            Some(Frame::Padding) => {}
-            frame => self.handle_control_frame(now, index, frame, position)?,
+            Some(&PADDING) => reader.skip_padding(),
+            _ => match reader.read_frame() {
+                Some(Frame::Padding) => {}
+                frame => self.handle_control_frame(now, index, frame, position)?,
+            },
         }
         Ok(Some(reader))
     }
