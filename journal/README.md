@@ -74,6 +74,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [What does a call cost the host?](host-cost.md)
 - [From 1.3 to 2 million calls a second](short-message-path.md)
 - [The engine's work per message](fast-path.md)
+- [The steady state of a session](steady-state.md)
 - [Keeping a peer on its engine](stable-ownership.md)
 - [Bounding the work for long messages](bounded-long-work.md)
 - [Ownership of records, devices and queues](buffer-ownership.md)

@@ -19,7 +19,7 @@ The [known issues](../docs/known-issues.md) list the open bugs with their tests.
 | --- | --- | --- |
 | Regressions against 3d62bdc | Probably less utilization at 25 Gb/s. An armed probe socket makes the kernel clone each TCP packet to its address. Slower recovery after 200 senders overload a link | [start-up-backlog.md](start-up-backlog.md), [address-claims.md](address-claims.md) |
 | Idle daemon | 100 idle clients take 1.5% of a core, against 0.8% at aa69945 and a target of 1%, probably for the checks of 33 listeners each. A killed client is reported after 6 ms (8 to 10 at aa69945), against a target of 5 | `checker/run benchmark -k "idle or killed"` |
-| Data path | 4,300 instructions per call against 2,500: one descriptor per record, flat subflow state, sealing at submission, cheaper grants. The four parts own their fields, but most methods are `Engine`'s, and the control plane runs on each engine. `has_separate_link`. The emulator is 2–10 µs late | [fast-path.md](fast-path.md) |
+| Data path | 3,700 instructions per call against 2,500: [one descriptor per record](steady-state.md#what-stands-in-the-way), sealing at submission, cheaper grants. The four parts own their fields, but most methods are `Engine`'s, and the control plane runs on each engine. `has_separate_link`. The emulator is 2–10 µs late | [fast-path.md](fast-path.md) |
 | Connections | A handshake's system calls and signatures off busy engines, and dials admitted by completions. Any port for a flow. A setting for the lease. A short process that lives 20 ms instead of 200 | [handshake.md](handshake.md), [process-lifetime.md](process-lifetime.md) |
 | Overload | The README's server under 60 senders, busy loops, and fallback | [overload.md](overload.md) |
 | Latency at scale | 25 µs; three cores, 90% load, interrupt moderation and 100 Gb/s do not keep up; costs validated against `bench`; new workloads; fewer mechanisms | [steady-state-latency.md](steady-state-latency.md) |
