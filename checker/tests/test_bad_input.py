@@ -113,6 +113,7 @@ def encode_announcement(generator: random.Random, number: int) -> bytes:
     return frames
 
 
+@pytest.mark.own_credentials
 def test_announcement_flood_costs_bounded_memory(lab: Lab) -> None:
     """Twenty peers announce messages that they never send, while a correct peer sends long messages."""
     network, cluster = lab.create_network(), lab.cluster
@@ -158,6 +159,7 @@ def test_stray_resets_and_data_cost_at_most_a_resend(lab: Lab, sequence_range: i
 
 @pytest.mark.parametrize("is_paused", [False, True], ids=["running", "paused"])
 @pytest.mark.parametrize("host_index", [0, 2], ids=["same_host", "other_host"])
+@pytest.mark.own_credentials
 def test_name_and_incarnation_do_not_suffice_to_take_over_a_session(
     lab: Lab, host_index: int, is_paused: bool
 ) -> None:
@@ -190,6 +192,7 @@ def test_name_and_incarnation_do_not_suffice_to_take_over_a_session(
     cluster.check_promises()
 
 
+@pytest.mark.own_credentials
 def test_false_claim_of_another_port_is_ignored(lab: Lab) -> None:
     network = lab.create_network()
     pair = lab.start_pair(network)

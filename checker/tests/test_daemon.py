@@ -270,6 +270,7 @@ def test_container_with_its_own_network_uses_its_own_policy(lab: Lab) -> None:
     assert cluster.record.receivers[-1] is None
 
 
+@pytest.mark.own_credentials
 def test_tools_cover_the_daemon_and_each_client(lab: Lab) -> None:
     cluster, network = lab.cluster, lab.create_network()
     host = network.hosts[0]

@@ -105,6 +105,7 @@ def test_dpdk_port_announces_a_new_hardware_address(lab: Lab) -> None:
     )
 
 
+@pytest.mark.own_credentials
 def test_dpdk_daemon_serves_every_client_and_address(lab: Lab) -> None:
     cluster, network = lab.cluster, lab.create_network()
     host = network.hosts[0]

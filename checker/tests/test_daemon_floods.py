@@ -49,11 +49,13 @@ def check_sends_during_floods(lab: Lab, client_count: int, records: list[bytes])
     assert flood_count, "every flood ended before the outcomes"
 
 
+@pytest.mark.own_credentials
 def test_floods_of_duplicates_fail_no_send_to_another_client(lab: Lab) -> None:
     check_sends_during_floods(lab, 10, [bytes([PROBE, 0, 0]) * 20_000])
 
 
 @pytest.mark.full
+@pytest.mark.own_credentials
 def test_floods_of_scattered_numbers_fail_no_send_to_another_client(lab: Lab) -> None:
     generator = random.Random(lab.cluster.seed)
 

@@ -13,6 +13,9 @@ from tframe_checker.lab import Lab
 from tframe_checker.network import TAGGED
 from tframe_checker.payload import MAX_BYTES, encode_payload
 
+# The dissector reads only plaintext.
+pytestmark = pytest.mark.own_credentials
+
 DISSECTOR = Path(__file__).parents[2] / "contrib/wireshark/tframe.lua"
 # A capture on the sending interface does not see what AF_XDP sends.
 FRAMED_CONFIG = 'device = "packet"'

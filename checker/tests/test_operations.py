@@ -101,6 +101,7 @@ def test_tcp_only_endpoint_needs_no_privileges(lab: Lab, dialer: str) -> None:
     cluster.check_promises()
 
 
+@pytest.mark.own_credentials
 def test_executable_with_file_capabilities_works_for_an_unprivileged_user(lab: Lab, binary: Path) -> None:
     network, cluster = lab.create_network(), lab.cluster
     directory = lab.resources.enter_context(tempfile.TemporaryDirectory())

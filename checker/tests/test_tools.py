@@ -28,6 +28,7 @@ def write_config(lab: Lab, text: str) -> Path:
     return path
 
 
+@pytest.mark.own_credentials
 def test_doctor_accepts_a_file_that_drops_capabilities(lab: Lab) -> None:
     network = lab.create_network()
     server = lab.cluster.start_process("server", network.hosts[1])
@@ -37,6 +38,7 @@ def test_doctor_accepts_a_file_that_drops_capabilities(lab: Lab) -> None:
     assert "failure" not in {finding["verdict"] for finding in findings.values()}
 
 
+@pytest.mark.own_credentials
 def test_doctor_finds_a_black_hole_on_kernel_tcp(lab: Lab) -> None:
     network = lab.create_network()
     network.hosts[0].namespace.set_sysctl("net.ipv4.tcp_mtu_probing", 0)
@@ -48,6 +50,7 @@ def test_doctor_finds_a_black_hole_on_kernel_tcp(lab: Lab) -> None:
     assert "MTU" in findings["kernel tcp"]["fix"]
 
 
+@pytest.mark.own_credentials
 def test_doctor_finds_a_black_hole_on_the_return_path(lab: Lab) -> None:
     network = lab.create_network()
     network.set_rules("black_hole", f"ip daddr {network.hosts[0].address} meta length > 1400 drop")
@@ -57,6 +60,7 @@ def test_doctor_finds_a_black_hole_on_the_return_path(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize(("limit", "expected_detail"), [(100_000, "chunk frames"), (4000, "not tested")])
+@pytest.mark.own_credentials
 def test_doctor_tests_tags_below_the_peers_size_limit(lab: Lab, limit: int, expected_detail: str) -> None:
     network = lab.create_network()
     network.set_rules("tags", f"{TAGGED} drop")
@@ -67,6 +71,7 @@ def test_doctor_tests_tags_below_the_peers_size_limit(lab: Lab, limit: int, expe
     assert expected_detail in finding["detail"]
 
 
+@pytest.mark.own_credentials
 def test_ping_names_the_new_owner_of_an_address(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     former = cluster.start_process("former", network.hosts[1])
