@@ -137,10 +137,8 @@ impl Ciphers {
     /// Starts to load the current key of each direction.
     #[inline(always)]
     pub fn prefetch_keys(&self) {
-        for keys in [&self.opener.keys, &self.sealer.keys] {
-            let address = keys.oldest_key.aead.get_address();
-            prefetch_bytes(address, tframe_aead::EXPANDED_KEY_BYTES);
-        }
+        self.opener.keys.prefetch_key();
+        self.sealer.prefetch_key();
     }
 }
 
@@ -229,22 +227,41 @@ struct KeySchedule {
     oldest_key: Key,
     /// The positions that `oldest_key` protects.
     positions: std::ops::Range<u64>,
+    later: Box<LaterKeys>,
+}
+
+/// The part of a [`KeySchedule`] that only a key update reads.
+struct LaterKeys {
     /// Derived on demand. A flow's window is far below 4 GiB, so only tests have more than one.
-    later_keys: VecDeque<Key>,
+    keys: VecDeque<Key>,
     next_secret: Secret,
     settings: KeySettings,
 }
 
+impl LaterKeys {
+    fn derive_key(&mut self) -> Key {
+        Key::derive_next(&mut self.next_secret, &self.settings)
+    }
+}
+
 impl KeySchedule {
     fn new(secret: &[u8; SECRET_BYTES], settings: KeySettings) -> Self {
-        let mut next_secret = Zeroizing::new(*secret);
-        Self {
-            oldest_key: Key::derive_next(&mut next_secret, &settings),
-            positions: 0..1 << settings.generation_bits,
-            later_keys: VecDeque::new(),
-            next_secret,
+        let mut later = Box::new(LaterKeys {
+            keys: VecDeque::new(),
+            next_secret: Zeroizing::new(*secret),
             settings,
+        });
+        Self {
+            oldest_key: later.derive_key(),
+            positions: 0..1 << later.settings.generation_bits,
+            later,
         }
+    }
+
+    #[inline(always)]
+    fn prefetch_key(&self) {
+        let address = self.oldest_key.aead.get_address();
+        prefetch_bytes(address, tframe_aead::EXPANDED_KEY_BYTES);
     }
 
     /// Returns `None` if the key has been discarded.
@@ -260,12 +277,12 @@ impl KeySchedule {
     #[cold]
     fn get_later_key(&mut self, position: u64) -> Option<&Key> {
         let distance = position.checked_sub(self.positions.end)?;
-        let index = (distance >> self.settings.generation_bits) as usize;
-        while self.later_keys.len() <= index {
-            self.later_keys
-                .push_back(Key::derive_next(&mut self.next_secret, &self.settings));
+        let index = (distance >> self.later.settings.generation_bits) as usize;
+        while self.later.keys.len() <= index {
+            let key = self.later.derive_key();
+            self.later.keys.push_back(key);
         }
-        self.later_keys.get(index)
+        self.later.keys.get(index)
     }
 
     #[inline(always)]
@@ -277,10 +294,9 @@ impl KeySchedule {
 
     #[cold]
     fn discard_oldest_key(&mut self) {
-        self.oldest_key = (self.later_keys.pop_front())
-            .unwrap_or_else(|| Key::derive_next(&mut self.next_secret, &self.settings));
+        self.oldest_key = (self.later.keys.pop_front()).unwrap_or_else(|| self.later.derive_key());
         let start = self.positions.end;
-        self.positions = start..start + (1 << self.settings.generation_bits);
+        self.positions = start..start + (1 << self.later.settings.generation_bits);
     }
 }
 
@@ -323,6 +339,12 @@ impl Sealer {
         output: &mut Vec<u8>,
     ) -> bool {
         (self.get_key(position)).seal(position, aad, plaintext, output) == *mac
+    }
+
+    /// Starts to load the current key.
+    #[inline(always)]
+    pub fn prefetch_key(&self) {
+        self.keys.prefetch_key();
     }
 
     /// Returns whether a unit has been sealed with a later key than the oldest.
@@ -471,7 +493,7 @@ mod tests {
             });
             assert_eq!(results, expected);
         }
-        assert!(opener.keys.later_keys.is_empty());
+        assert!(opener.keys.later.keys.is_empty());
     }
 
     #[test]
