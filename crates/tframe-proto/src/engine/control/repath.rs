@@ -66,8 +66,9 @@ impl Engine {
         {
             *port_index = subflow.dialer.repath.skip_port();
         }
-        let can_replace =
-            self.control.shutdown_deadline.is_none() && !subflow.session.is_peer_closing();
+        let can_replace = self.control.shutdown_deadline.is_none()
+            && !subflow.session.is_peer_closing()
+            && !self.group.lock_directory().delays.is_slow(now);
         let (address, is_starting) = (subflow.dialer.address, subflow.dialer.repath.is_starting());
         let address = address.filter(|address| can_replace && self.is_ip_allowed(address.ip()));
         if is_starting

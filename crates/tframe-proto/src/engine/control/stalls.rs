@@ -18,7 +18,8 @@ impl Engine {
         index: u32,
         loss: PathLoss,
     ) {
-        if self.postpone_stall(now, index, loss).is_none() {
+        let is_delayed = loss == PathLoss::Stalled && self.await_slow_network(now, index).is_some();
+        if !is_delayed && self.postpone_stall(now, index, loss).is_none() {
             self.handle_path_loss(now, index, loss);
         }
     }
@@ -121,12 +122,27 @@ impl Engine {
         if let Some(start) = wait_start.filter(|start| now >= start + 2 * MIN_STALL_CHECK_NS) {
             self.begin_stall_test(now, id, start);
         }
+        self.schedule_stall_check(now, index, responsive_ns.is_some())
+    }
+
+    /// Keeps a stalled path, without pings, for as long as the delays of new connections explain its silence.
+    fn await_slow_network(&mut self, now: Nanos, index: u32) -> Option<()> {
+        let extension_ns = self.group.lock_directory().delays.get_extension(now);
         let subflow = self.data.subflows.get_mut(index)?;
-        let check_at = subflow.dialer.stall_wait.schedule_check(
-            now,
-            responsive_ns.is_some(),
-            &mut self.random,
-        )?;
+        let path = subflow.session.get_path()?;
+        if path.get_flow().is_none() {
+            return (now < path.get_receive_time() + extension_ns)
+                .then(|| subflow.session.request_echo(now));
+        }
+        let wait_start = subflow.dialer.stall_wait.get_start(now).unwrap_or(now);
+        (now < wait_start + extension_ns).then(|| self.schedule_stall_check(now, index, false))?
+    }
+
+    /// Makes a stalled flow retransmit, and stall again. Returns `None` if it has waited long enough.
+    fn schedule_stall_check(&mut self, now: Nanos, index: u32, has_answer: bool) -> Option<()> {
+        let subflow = self.data.subflows.get_mut(index)?;
+        let check_at =
+            (subflow.dialer.stall_wait).schedule_check(now, has_answer, &mut self.random)?;
         let session = &mut subflow.session;
         session
             .get_path_mut()?

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use hashlink::LinkedHashMap;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
-use crate::connection::{FlowPingTable, OfferTable, PingTable, RateLimit, Registry};
+use crate::connection::{DelayMonitor, FlowPingTable, OfferTable, PingTable, RateLimit, Registry};
 use crate::event::SubflowId;
 use crate::path::FlowKey;
 use crate::timeouts::{
@@ -32,6 +32,7 @@ pub struct Directory {
     /// How often the claim probes of each address have left a silent port, and when they last did, oldest first.
     claim_rotations: LinkedHashMap<SocketAddr, (usize, Nanos), FxBuildHasher>,
     pub pings: PingTable,
+    pub delays: DelayMonitor,
     /// Each lossy flow that is left keeps its firewall entry for a while. With 800 hosts, this burst fits the table.
     pub move_limit: RateLimit<16, MOVE_INTERVAL_NS>,
     pub flow_pings: FlowPingTable,
@@ -56,6 +57,7 @@ impl Directory {
             added_ports: FxHashSet::default(),
             claim_rotations: LinkedHashMap::default(),
             pings: PingTable::default(),
+            delays: DelayMonitor::default(),
             move_limit: RateLimit::default(),
             flow_pings: FlowPingTable::default(),
             draining_peers: FxHashMap::default(),

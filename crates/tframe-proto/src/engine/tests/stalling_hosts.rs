@@ -163,6 +163,12 @@ fn stalls_during_a_handshake_cause_no_fallback_of_a_nearby_peer() {
 }
 
 #[test]
+fn stalls_on_a_network_that_is_slower_than_the_timeouts_cause_no_fallback() {
+    let counts = [100, 150].map(|rtt_ms| count_fallbacks(rtt_ms, get_address(0).ip()));
+    assert_eq!(counts, [0, 0]);
+}
+
+#[test]
 fn late_hello_suggests_a_proxy_only_if_the_addresses_differ() {
     let counts = [30, 60].map(|rtt_ms| count_fallbacks(rtt_ms, get_address(0).ip()));
     assert!(counts.iter().all(|&count| count <= 45), "{counts:?}");

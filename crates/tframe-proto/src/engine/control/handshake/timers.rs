@@ -109,7 +109,8 @@ impl Engine {
             since: *verification.overdue_since.get_or_insert(now),
             rtt_ns: path.get_rtt(),
         };
-        let deadline = self.extend_wait(now, dial, failure);
+        let deadline =
+            (self.extend_for_delay(now, &dial)).or_else(|| self.extend_wait(now, dial, failure));
         let dialer = &mut self.data.subflows.get_mut(index)?.dialer;
         match deadline {
             Some(deadline) => dialer.verification.as_mut()?.deadline = deadline,
@@ -124,7 +125,8 @@ impl Engine {
     /// Gives a dial that has timed out with `failure` more time if its peer may only be slow.
     fn extend_dial(&mut self, now: Nanos, index: u32, failure: DialFailure) -> Option<()> {
         let opening = self.control.handshakes.activate_opening(index)?;
-        let dial = (opening.dial).filter(|dial| dial.plan.purpose == DialPurpose::Session)?;
+        let dial = opening.dial?;
+        let is_session = dial.plan.purpose == DialPurpose::Session;
         let dial = OverdueDial {
             peer: dial.peer,
             address: dial.address,
@@ -132,10 +134,21 @@ impl Engine {
             since: *opening.handshake.overdue_since.get_or_insert(now),
             rtt_ns: opening.handshake.get_kernel_rtt(),
         };
-        let deadline = self.extend_wait(now, dial, failure)?;
+        let deadline = (self.extend_for_delay(now, &dial))
+            .or_else(|| is_session.then(|| self.extend_wait(now, dial, failure))?)?;
         let opening = self.control.handshakes.activate_opening(index)?;
         opening.handshake.set_deadline(deadline);
         Some(())
+    }
+
+    pub(in crate::engine) fn is_network_slow(&self, now: Nanos) -> bool {
+        self.group.lock_directory().delays.is_slow(now)
+    }
+
+    /// Returns the next deadline of `dial` if the delays of other connections explain its timeout.
+    fn extend_for_delay(&self, now: Nanos, dial: &OverdueDial) -> Option<Nanos> {
+        let deadline = dial.since + self.group.lock_directory().delays.get_extension(now);
+        Some(deadline.min(dial.opened_at + HANDSHAKE_TIMEOUT_NS)).filter(|&deadline| now < deadline)
     }
 
     /// Pings the peer of `dial`, and returns the next deadline unless `failure` is final.

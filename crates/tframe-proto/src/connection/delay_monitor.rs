@@ -1,0 +1,95 @@
+//! Telling a slow network from a broken connection.
+//!
+//! The timeouts of handshakes and flows suit a datacenter. If queues or stalled hosts delay packets for longer,
+//! each timeout discards a connection that works, and its redial adds to the delay. So while the round trips
+//! of an endpoint's new connections exceed those timeouts, silence is no evidence. See `journal/cold-start.md`.
+
+use crate::Nanos;
+use crate::timeouts::{HANDSHAKE_TIMEOUT_NS, MAX_TIMEOUT_EXTENSION_NS, VERIFICATION_TIMEOUT_NS};
+
+/// A stall can begin as another ends, and a lost packet takes a further round trip.
+const EXTENSION_ROUND_TRIPS: Nanos = 4;
+/// The network is slow from this score on. Each prompt round trip subtracts 1.
+const SLOW_SCORE: u8 = 32;
+
+/// What a round trip measures. The value is the score of a slow one.
+#[derive(Clone, Copy)]
+pub enum RoundTrip {
+    /// The kernel's, from this side's SYN. It includes neither a retransmission nor a process.
+    Connect = SLOW_SCORE as isize,
+    /// The kernel's, from this side's SYN-ACK. It includes the repair of a lost ACK.
+    Accept = 8,
+    /// This side's hello, which also waits for a paused peer.
+    Hello = 4,
+}
+
+/// The slow round trips of an endpoint's recent connections.
+#[derive(Default)]
+pub struct DelayMonitor {
+    score: u8,
+    max_rtt_ns: Nanos,
+    /// When both lapse.
+    expires_at: Nanos,
+    slow_until: Nanos,
+}
+
+impl DelayMonitor {
+    pub fn record_rtt(&mut self, now: Nanos, kind: RoundTrip, rtt_ns: Nanos) {
+        if now >= self.expires_at {
+            *self = Self::default();
+        }
+        if rtt_ns < VERIFICATION_TIMEOUT_NS {
+            self.score = self.score.saturating_sub(1);
+            return;
+        }
+        self.score = (self.score + kind as u8).min(2 * SLOW_SCORE);
+        self.max_rtt_ns = self.max_rtt_ns.max(rtt_ns);
+        self.expires_at = now + HANDSHAKE_TIMEOUT_NS;
+        if self.score >= SLOW_SCORE {
+            self.slow_until = self.expires_at;
+        }
+    }
+
+    pub fn is_slow(&self, now: Nanos) -> bool {
+        now < self.slow_until
+    }
+
+    /// Returns how much longer than its timeout a silent connection may wait.
+    pub fn get_extension(&self, now: Nanos) -> Nanos {
+        match self.is_slow(now) {
+            true => (EXTENSION_ROUND_TRIPS * self.max_rtt_ns).min(MAX_TIMEOUT_EXTENSION_NS),
+            false => 0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MILLISECOND, SECOND};
+
+    #[test]
+    fn one_slow_connect_extends_the_timeouts_until_it_lapses() {
+        let mut monitor = DelayMonitor::default();
+        for (now, rtt_ms, expected_ms) in [(0, 99, 0), (0, 900, 2000), (5, 1, 0), (5, 150, 600)] {
+            monitor.record_rtt(now * SECOND, RoundTrip::Connect, rtt_ms * MILLISECOND);
+            assert_eq!(
+                monitor.get_extension(now * SECOND),
+                expected_ms * MILLISECOND
+            );
+        }
+    }
+
+    #[test]
+    fn late_hellos_count_only_if_they_are_frequent() {
+        for (prompt_count, is_slow_expected) in [(1, true), (4, false)] {
+            let mut monitor = DelayMonitor::default();
+            for round in 0..100 {
+                monitor.record_rtt(0, RoundTrip::Hello, SECOND);
+                assert!(round >= 7 || !monitor.is_slow(0));
+                (0..prompt_count).for_each(|_| monitor.record_rtt(0, RoundTrip::Connect, 0));
+            }
+            assert_eq!(monitor.is_slow(0), is_slow_expected);
+        }
+    }
+}
