@@ -56,6 +56,11 @@ pub struct Config {
     pub read_clock: fn() -> crate::Nanos,
     /// After this long without a packet, a peer whose path has failed counts as disconnected.
     pub silence_timeout_ns: crate::Nanos,
+    /// The lease that this endpoint states, in whole milliseconds from `LEASE_NS` to `MAX_LEASE_NS`. A pair
+    /// uses the shorter of its two.
+    pub lease_ns: crate::Nanos,
+    /// The longest lease that a predecessor may have stated. The start waits for the longer of the two.
+    pub predecessor_lease_ns: crate::Nanos,
     /// The buffers of records and long messages. Endpoints in one process may share clones of it.
     pub buffer_pool: BufferPool,
     /// Number of engines.
@@ -119,6 +124,8 @@ impl Config {
             max_burst_bytes: 65_535,
             link: Link::new(None),
             read_clock: || 0,
+            lease_ns: crate::LEASE_NS,
+            predecessor_lease_ns: crate::LEASE_NS,
             silence_timeout_ns: crate::timeouts::SILENCE_TIMEOUT_NS,
             buffer_pool: BufferPool::default(),
             engine_count: 1,

@@ -481,6 +481,8 @@ pub(crate) fn create_embedded_pollers(
     };
     let engine_config = tframe_proto::Config {
         fencing_token: config.fencing_token,
+        lease_ns: config.lease_ms * 1_000_000,
+        predecessor_lease_ns: config.predecessor_lease_ms * 1_000_000,
         silence_timeout_ns: config.silence_timeout_s * 1_000_000_000,
         // It is random per endpoint, and those of its successive engines are as far apart as possible.
         first_generation: (history.key as u32).wrapping_add(history.attach_count.reverse_bits()),

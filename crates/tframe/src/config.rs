@@ -105,6 +105,12 @@ pub struct Config {
     /// After this many seconds without a packet, a peer counts as disconnected, and its unanswered requests are
     /// cancelled. It is at least 10, because a paused peer is silent too.
     pub silence_timeout_s: u64,
+    /// The lease, from 300 to 2,000 ms. Nothing is delivered while a round trip exceeds the shorter lease of
+    /// a pair, and each start is silent for 2% longer than its own.
+    pub lease_ms: u64,
+    /// The longest `lease_ms` of any process that this one may succeed, if that is above its own. Without it,
+    /// that process's messages can be delivered after this one is ready.
+    pub predecessor_lease_ms: u64,
     /// DSCP of short messages and control traffic. Long data has 0. Set it if the switches give that
     /// class priority and no firewall limits out-of-order segments.
     pub short_dscp: u8,
@@ -155,6 +161,9 @@ struct LimitsTable {
     max_peers: usize,
 }
 
+const LEASE_RANGE_MS: std::ops::RangeInclusive<u64> =
+    tframe_proto::LEASE_NS / 1_000_000..=tframe_proto::MAX_LEASE_NS / 1_000_000;
+
 impl Default for Config {
     fn default() -> Self {
         Self {
@@ -172,6 +181,8 @@ impl Default for Config {
             busy_poll: false,
             spin_us: DEFAULT_SPIN_US,
             silence_timeout_s: 30,
+            lease_ms: *LEASE_RANGE_MS.start(),
+            predecessor_lease_ms: *LEASE_RANGE_MS.start(),
             short_dscp: 0,
             ecn: true,
             tags: true,
@@ -296,6 +307,12 @@ impl Config {
             }
         }
         check_range("spin_us", self.spin_us, 0..=1_000_000)?;
+        check_range("lease_ms", self.lease_ms, LEASE_RANGE_MS)?;
+        check_range(
+            "predecessor_lease_ms",
+            self.predecessor_lease_ms,
+            LEASE_RANGE_MS,
+        )?;
         check_range("silence_timeout_s", self.silence_timeout_s, 10..=1_000_000)?;
         check_range("short_dscp", self.short_dscp, 0..=63)?;
         if let Some(link_gbps) = self.link_gbps {

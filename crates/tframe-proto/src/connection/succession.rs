@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use super::incarnation::{Incarnation, StartTime, order_within_process};
 use crate::session::{ClockSample, SharedLease};
-use crate::timeouts::{AGE_DRIFT_DIVISOR, CHALLENGE_LIFETIME_NS, LEASE_NS};
+use crate::timeouts::{AGE_DRIFT_DIVISOR, CHALLENGE_RESULT_NS};
 use crate::{MICROSECOND, Nanos};
 
 /// Superseded incarnations that are recognized even if their clock has stopped in the meantime.
@@ -66,7 +66,10 @@ impl Succession {
         mut candidate: Incarnation,
         reachability: Reachability,
     ) -> Decision {
-        let incumbent = self.incumbent.get_or_insert(candidate);
+        let incumbent = self.incumbent.get_or_insert_with(|| {
+            self.lease = SharedLease::new(candidate.lease_ns);
+            candidate
+        });
         if incumbent.id == candidate.id && incumbent.principal != candidate.principal {
             return Decision::NameInUse;
         }
@@ -80,7 +83,7 @@ impl Succession {
             return Decision::NameInUse;
         }
         // After a slow handshake the candidate may have stopped, and the incumbent be its successor.
-        if candidate.start.answered_at >= candidate.start.asked_at + LEASE_NS {
+        if candidate.start.answered_at >= candidate.start.asked_at + candidate.lease_ns {
             return Decision::Wait;
         }
         if let Some(ClockSample {
@@ -147,16 +150,20 @@ impl Succession {
             self.add_superseded_id(incumbent.id);
         }
         self.incumbent = Some(candidate);
-        self.lease = SharedLease::default();
+        self.lease = SharedLease::new(candidate.lease_ns);
         self.challenged_at = None;
         decision
     }
 
     /// Returns whether a current challenge still needs an echo from the incumbent.
     pub fn awaits_echo(&self, now: Nanos) -> bool {
-        self.challenged_at.is_some_and(|time| {
-            now < time + CHALLENGE_LIFETIME_NS && self.lease.get_end() < Some(time + LEASE_NS)
-        })
+        (self.get_challenge_end(now)).is_some_and(|end| self.lease.get_end() < Some(end))
+    }
+
+    /// Returns the end of a lease from the start of the challenge, unless its result has lapsed.
+    fn get_challenge_end(&self, now: Nanos) -> Option<Nanos> {
+        Some(self.challenged_at? + self.lease.get_duration())
+            .filter(|end| now < end + CHALLENGE_RESULT_NS)
     }
 
     /// Returns `None` if drift could account for the difference in age.
@@ -183,18 +190,17 @@ impl Succession {
 
     /// Gives the incumbent one lease to prove that it runs. Returns `None` if it has not.
     fn challenge_incumbent(&mut self, now: Nanos) -> Option<Decision> {
-        let is_current = |time: &Nanos| now < time + CHALLENGE_LIFETIME_NS;
-        let Some(challenged_at) = self.challenged_at.filter(is_current) else {
+        let Some(challenge_end) = self.get_challenge_end(now) else {
             // Tokens have this resolution.
             self.challenged_at = Some(now - now % MICROSECOND);
             return Some(Decision::Challenge);
         };
-        if self.lease.get_end() >= Some(challenged_at + LEASE_NS) {
+        if self.lease.get_end() >= Some(challenge_end) {
             // The next attempt challenges again, in case the incumbent has stopped by then.
             self.challenged_at = None;
             return Some(Decision::NameInUse);
         }
-        (now < challenged_at + LEASE_NS).then_some(Decision::Wait)
+        (now < challenge_end).then_some(Decision::Wait)
     }
 
     fn add_superseded_id(&mut self, id: u64) {
@@ -214,6 +220,7 @@ impl Succession {
 
 #[cfg(test)]
 mod tests {
+    use crate::LEASE_NS;
     use std::net::SocketAddr;
 
     use super::Reachability::{Connected, Disconnected, Forgotten};
@@ -229,6 +236,7 @@ mod tests {
         Incarnation {
             id,
             fencing_token: 0,
+            lease_ns: LEASE_NS,
             start: StartTime {
                 asked_at: NOW - MILLISECOND,
                 answered_at: NOW,

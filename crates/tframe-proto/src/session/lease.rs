@@ -108,7 +108,7 @@ impl Lease {
         *self = Self {
             valid_until: self.valid_until.max(valid_until),
             proven_offset_ns: self.proven_offset_ns,
-            handshake_at: Some(valid_until.saturating_sub(LEASE_NS)),
+            handshake_at: Some(valid_until.saturating_sub(self.get_duration())),
             shared: self.shared.take(),
             clock_offset_ns: self.clock_offset_ns,
             upper_offset_ns: self.upper_offset_ns,
@@ -116,6 +116,10 @@ impl Lease {
             adds_holding_time: self.adds_holding_time,
             ..Self::default()
         };
+    }
+
+    fn get_duration(&self) -> Nanos {
+        (self.shared.as_ref()).map_or(LEASE_NS, SharedLease::get_duration)
     }
 
     /// Forgets the offset, because the next path may lead to another clock.
@@ -327,7 +331,7 @@ impl Lease {
         }
         // The first token was sent after the handshake began. A late one may have waited anywhere.
         if self.clock_offset_ns.is_some()
-            || now + LEASE_NS < self.valid_until + MAX_FIRST_TOKEN_DELAY_NS
+            || now + self.get_duration() < self.valid_until + MAX_FIRST_TOKEN_DELAY_NS
         {
             self.clock_offset_ns.get_or_insert(i64::MAX);
             self.bound_offset(value, 0, now);
@@ -415,7 +419,7 @@ impl Lease {
     pub fn handle_echo(&mut self, now: Nanos, value: u64) {
         let time = convert_to_nanos(value);
         // An echo from the future shows that one of the two clocks stopped or jumped.
-        let end = time as Nanos + LEASE_NS;
+        let end = time as Nanos + self.get_duration();
         if time as Nanos <= now
             && end > self.valid_until
             && self.shared.as_ref().is_none_or(|shared| shared.extend(end))

@@ -19,6 +19,8 @@ pub struct SharedLease(Arc<State>);
 
 #[derive(Debug, Default)]
 struct State {
+    /// By how much the lease exceeds `LEASE_NS`.
+    extra_ns: Nanos,
     end: AtomicU64,
     /// No extension to an earlier time succeeds.
     min_extension: AtomicU64,
@@ -34,6 +36,19 @@ pub struct ClockSample {
 }
 
 impl SharedLease {
+    pub fn new(duration_ns: Nanos) -> Self {
+        Self(Arc::new(State {
+            extra_ns: duration_ns - LEASE_NS,
+            ..State::default()
+        }))
+    }
+
+    /// Returns how long after an echoed time the lease ends.
+    #[inline]
+    pub fn get_duration(&self) -> Nanos {
+        LEASE_NS + self.0.extra_ns
+    }
+
     /// Returns whether the lease now lasts until `end` at least.
     #[must_use]
     pub fn extend(&self, end: Nanos) -> bool {
@@ -43,7 +58,9 @@ impl SharedLease {
 
     /// Refuses renewals for two leases, so that the lease expires although its holder answers.
     pub fn suspend_renewals(&self, now: Nanos) {
-        self.0.min_extension.store(now + 3 * LEASE_NS, SeqCst);
+        self.0
+            .min_extension
+            .store(now + 3 * self.get_duration(), SeqCst);
     }
 
     /// Keeps `sample` if it is the most precise one. It never waits for another engine.

@@ -101,6 +101,8 @@ pub struct Hello {
     pub request: Option<SubflowRequest>,
     /// Only from a responder. The initiator sends its own in `Bind`.
     pub credentials: Option<Credentials>,
+    /// The longest lease that the sender allows, in milliseconds.
+    pub lease_ms: u64,
     /// Not on the wire. The recipient sets it if the connection is sealed.
     pub sender: Option<AuthenticatedPeer>,
 }
@@ -168,6 +170,9 @@ impl Hello {
     pub const FEATURE_DIAL_BACK: u64 = 2;
     /// The connection replaces a flow of the requested subflow whose network path has just failed.
     pub const FEATURE_REPLACES_FLOW: u64 = 4;
+    /// Only on the wire: `lease_ms` is the last field. Otherwise it is `DEFAULT_LEASE_MS`.
+    const FEATURE_LEASE: u64 = 8;
+    pub const DEFAULT_LEASE_MS: u64 = 300;
 
     pub fn replaces_flow(&self) -> bool {
         self.features & Self::FEATURE_REPLACES_FLOW != 0
@@ -175,7 +180,9 @@ impl Hello {
 
     pub(super) fn encode(&self) -> Vec<u8> {
         let mut body = Vec::new();
-        write_integer(&mut body, self.features);
+        let has_lease = self.lease_ms != Self::DEFAULT_LEASE_MS;
+        let lease_feature = if has_lease { Self::FEATURE_LEASE } else { 0 };
+        write_integer(&mut body, self.features | lease_feature);
         write_integer(&mut body, self.epoch);
         for field in [self.key, self.incarnation, self.fencing_token] {
             body.extend_from_slice(&field.to_be_bytes());
@@ -193,13 +200,17 @@ impl Hello {
         if let Some(credentials) = self.credentials {
             credentials.encode(&mut body);
         }
+        if has_lease {
+            write_integer(&mut body, self.lease_ms);
+        }
         body
     }
 
     /// Bytes after the last field are ignored, so that later versions can add fields.
     pub(super) fn decode(body: &mut Reader<'_>) -> Option<Self> {
+        let features = body.read_integer()?;
         Some(Self {
-            features: body.read_integer()?,
+            features: features & !Self::FEATURE_LEASE,
             epoch: body.read_integer()?,
             key: read_u64(body)?,
             incarnation: read_u64(body)?,
@@ -221,6 +232,10 @@ impl Hello {
             credentials: match read_flag(body)? {
                 false => None,
                 true => Some(Credentials::decode(body)?),
+            },
+            lease_ms: match features & Self::FEATURE_LEASE {
+                0 => Self::DEFAULT_LEASE_MS,
+                _ => body.read_integer()?,
             },
             sender: None,
         })

@@ -3,7 +3,7 @@
 //! A long payload can take longer than a lease to reach another process. Copying it back for the
 //! renewal would never end.
 
-use tframe_proto::{Engine, LEASE_NS, MessageId, Nanos};
+use tframe_proto::{Engine, MessageId, Nanos};
 
 use super::{Completion, Notice, Sender};
 
@@ -29,7 +29,7 @@ impl Renewals {
     ) {
         // A later echo would renew nothing, and the message keeps other senders out of the window.
         let deadline = if self.0.len() < MAX_PENDING_COUNT {
-            now + LEASE_NS
+            now + engine.get_max_lease()
         } else {
             now
         };

@@ -24,6 +24,7 @@ fn create_hello(side: usize) -> Box<Hello> {
         key: 5 + side as u64,
         incarnation: 1,
         fencing_token: 0,
+        lease_ms: Hello::DEFAULT_LEASE_MS,
         epoch: 0,
         address: get_address(side),
         bound_address: ([192, 0, 2, 1], 7000).into(),

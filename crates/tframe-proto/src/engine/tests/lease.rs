@@ -1,6 +1,6 @@
 //! Echoes that include the time for which the token was held.
 
-use super::{Packets, Pair};
+use super::{Packets, Pair, create_engine};
 use crate::{Config, Engine, LEASE_NS, MILLISECOND, Nanos, SECOND, format_default_name};
 
 /// Returns a pair that has exchanged one message and then been silent for `silence`. Side 0 has a
@@ -334,8 +334,15 @@ fn rarely_polled_receiver_gets_a_long_fail_fast_message_on_a_slow_link() {
 }
 
 /// Returns whether a message is confirmed while each packet of its sender queues for `delay_ms`.
-fn send_through_standing_queue(delay_ms: u64) -> bool {
+fn send_through_standing_queue(delay_ms: u64, leases_ms: [u64; 2]) -> bool {
     let (mut pair, mut queue) = (Pair::new(), std::collections::VecDeque::new());
+    pair.engines = [0, 1].map(|side| create_engine_with_leases(side, leases_ms[side], 300));
+    pair.now = pair
+        .engines
+        .iter()
+        .map(Engine::get_ready_time)
+        .max()
+        .unwrap();
     pair.send_to(1, 0, 100);
     pair.run(SECOND);
     pair.send_to(1, 1, 100);
@@ -359,12 +366,39 @@ fn send_through_standing_queue(delay_ms: u64) -> bool {
     pair.list_confirmed_tags() == [0, 1]
 }
 
+fn create_engine_with_leases(side: usize, lease_ms: u64, predecessor_lease_ms: u64) -> Engine {
+    let config = Config {
+        lease_ns: lease_ms * MILLISECOND,
+        predecessor_lease_ns: predecessor_lease_ms * MILLISECOND,
+        ..Config::clone(&create_engine(side, 1 + side as u64, 0).config)
+    };
+    Engine::create_group(config, 0).remove(0)
+}
+
 #[test]
-#[should_panic(expected = "journal/bugs/round-trip-exceeds-lease.md")]
-fn message_is_delivered_through_a_queue_that_exceeds_the_lease() {
-    assert!(send_through_standing_queue(250));
-    assert!(
-        send_through_standing_queue(320),
-        "see journal/bugs/round-trip-exceeds-lease.md"
-    );
+fn message_passes_a_queue_only_within_the_shorter_lease_of_its_pair() {
+    for (delay_ms, leases_ms, is_delivery_expected) in [
+        (250, [300, 300], true),
+        (320, [300, 300], false),
+        (320, [1000, 300], false),
+        (320, [300, 1000], false),
+        (330, [350, 1000], true),
+        (370, [350, 1000], false),
+        (370, [1000, 350], false),
+        (370, [1000, 1000], true),
+    ] {
+        assert_eq!(
+            send_through_standing_queue(delay_ms, leases_ms),
+            is_delivery_expected,
+            "delay_ms = {delay_ms}, leases_ms = {leases_ms:?}"
+        );
+    }
+}
+
+#[test]
+fn start_is_silent_for_the_longer_of_its_own_and_its_predecessors_lease() {
+    let ready_times = [(300, 300), (1000, 300), (300, 1000)].map(|(own_ms, predecessor_ms)| {
+        create_engine_with_leases(0, own_ms, predecessor_ms).get_ready_time() / MILLISECOND
+    });
+    assert_eq!(ready_times, [306, 1020, 1020]);
 }
