@@ -225,20 +225,20 @@ def test_daemon_logs_a_fallback_with_its_cause(lab: Lab) -> None:
 @pytest.mark.parametrize("mode", ["embedded", "attached", "attached_without_chown"])
 def test_application_changes_its_user_after_the_bind(lab: Lab, mode: str) -> None:
     cluster, network = lab.cluster, lab.create_network()
-    config, can_frame = f"{INTERFACES[1]}\n{METRICS_CONFIG}", mode != "attached_without_chown"
+    config, can_chown = f"{INTERFACES[1]}\n{METRICS_CONFIG}", mode != "attached_without_chown"
     if mode != "embedded":
-        daemon = Daemon(lab, network.hosts[0], wrapper="" if can_frame else "setpriv --bounding-set=-chown")
+        daemon = Daemon(lab, network.hosts[0], wrapper="" if can_chown else "setpriv --bounding-set=-chown")
         config += f'\ndaemon = "{daemon.socket_path}"'
     server = cluster.start_process("server", network.hosts[1], config=INTERFACES[1])
     client = cluster.start_process(
         "client", network.hosts[0], config=config, wrapper=["env", "TFRAME_USER_ID=65534"]
     )
-    assert (cluster.send_and_wait(client, by_address(server)) == CONFIRMED_FRAMED) == can_frame
+    assert cluster.send_and_wait(client, by_address(server)) == CONFIRMED_FRAMED
     if mode == "embedded":
         status = client.host.namespace.fetch_page(METRICS_PORT, "/status")
     else:
         status = daemon.run_tframe("stat --json client")
-    assert ("setuid" in status) != can_frame, status
+    assert "source port" not in status, status
     cluster.check_promises()
 
 
