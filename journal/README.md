@@ -31,6 +31,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Cancelling the requests of a dead caller](dead-callers.md)
 - [One ordering rule for cancellations](cancellation-order.md)
 - [Deadlines and overload](overload.md)
+- [One admission rule](admission.md)
 - [Promises on load that were narrowed](promise-limits-load.md)
 - [`pipe`: delivery to a reader that may block](pipe-output.md)
 

@@ -1,5 +1,7 @@
 # Deadlines and overload
 
+[One admission rule](admission.md) has since replaced the order of service for short messages, and refusing by delay.
+
 ## Problem
 
 At 571d58f, a server offered twice its capacity for 4 s answered no call in time for 31 s: its queue

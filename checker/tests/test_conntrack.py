@@ -8,12 +8,11 @@ from pathlib import Path
 import pytest
 
 from tframe_checker.cluster import APPLICATIONS
-from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, mix_lengths
 from tframe_checker.network import FLOW_PING, PORT, SYN_ONLY, Network
 from tframe_checker.payload import MAX_BYTES, encode_payload
-from tframe_checker.record import CONFIRMED_FRAMED, REFUSED
+from tframe_checker.record import CONFIRMED_FRAMED
 
 # An MTU of 1,500 less the IP and TCP headers and the timestamp option.
 SEGMENT_BYTES = 1448
@@ -29,11 +28,7 @@ def create_nat_network(lab: Lab) -> Network:
 @pytest.mark.usefixtures("raise_priority")
 @pytest.mark.parametrize("gro", ["on", "off"], ids=lambda value: f"gro_{value}")
 @pytest.mark.parametrize("tso", ["on", "off"], ids=lambda value: f"tso_{value}")
-def test_one_flow_carries_mixed_messages_without_invalid_packets(
-    lab: Lab, request: pytest.FixtureRequest, tso: str, gro: str
-) -> None:
-    if lab.is_full:
-        request.applymarker(expect_failure("closed-loop-refused-by-slow-reader", is_race=True))
+def test_one_flow_carries_mixed_messages_without_invalid_packets(lab: Lab, tso: str, gro: str) -> None:
     network = create_nat_network(lab)
     for host in network.hosts:
         host.set_offloads(f"tso {tso} gro {gro}")
@@ -52,7 +47,7 @@ def test_one_flow_carries_mixed_messages_without_invalid_packets(
     lab.cluster.wait_until(lambda: all(load.is_finished for load in loads), 900, "end of the load")
     lab.cluster.check_promises(allow_failures=True)
     outcomes = set(lab.cluster.record.outcome_counts)
-    assert outcomes - {REFUSED} == {CONFIRMED_FRAMED}, lab.cluster.summarize()
+    assert outcomes == {CONFIRMED_FRAMED}, lab.cluster.summarize()
 
     record = lab.cluster.record
     client_bytes = sum(
@@ -69,8 +64,6 @@ def test_one_flow_carries_mixed_messages_without_invalid_packets(
     assert invalid_count == 0, network.describe_invalid_packets()
     assert syn_count == 1
     assert client_bytes > 2**32 or not lab.is_full
-    assert record.outcome_counts[REFUSED] < len(record) / 10, "more refusals than the known issue explains"
-    require_promise(REFUSED not in outcomes, lab.cluster.summarize())
 
 
 # Data offset 8, SYN, and options that start with timestamps.

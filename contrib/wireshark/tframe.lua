@@ -50,7 +50,7 @@ local frame_layouts = {
     [34] = { "Ping" },
     [35] = { "Pong" },
     [48] = { "HoldingTime", "holding_ns" },
-    [49] = { "Throttle", "throttle_ns" },
+    [49] = { "Deferred", "deferred_count" },
     [OFFER] = {
         "Offer", "body_length", "lowest_version", "highest_version", "offer_flags", "window_scale",
         "segment_size", "nonce", "echoed_nonce",

@@ -1,4 +1,4 @@
-# Accepted messages wait over a second in an overload (open)
+# Accepted messages wait over a second in an overload (fixed)
 
 **Found by** a model-run load test. 60 senders offered 600,000 calls/s to one engine that answers about 300,000. The excess was refused, and the median call took 0.1 s, but p99 was 1.35 to 1.44 s in six runs. No
 accepted call failed.
@@ -19,8 +19,8 @@ accepted call failed.
 
 In virtual time, a start after 0.1 s gave a longest wait of 120 ms at twice the capacity, but still 819 ms at ten times.
 
-**Why it is open.** At ten times the capacity a queue holds 200 ms of work after 22 ms, when nothing tells it from a burst or from the start of a closed loop. So the bound needs either refusals of those
+**Why it stayed open.** At ten times the capacity a queue holds 200 ms of work after 22 ms, when nothing tells it from a burst or from the start of a closed loop. So the bound needs either refusals of those
 ([overload.md](../overload.md), [closed-loop-refused-by-slow-reader.md](closed-loop-refused-by-slow-reader.md)), or the shedding of messages that can finish, which the documents exclude.
 A shorter timeout or a lower `short_messages_per_peer` bounds the wait.
 
-**Test.** `messages_at_twice_and_ten_times_the_capacity_wait_less_than_200_ms` is the expected failure, in virtual time.
+**Fix.** [One admission rule](../admission.md) starts to refuse within 15 ms, and accepts that a gradual burst is refused too. `messages_at_twice_and_ten_times_the_capacity_wait_less_than_200_ms` passes. With hundreds of senders, the messages of an overload's first 0.1 s [still wait longer](link-overload-misses-targets.md).

@@ -140,6 +140,9 @@ pub struct Interval {
     /// 99th percentile of the short messages scheduled in the interval.
     #[serde(deserialize_with = "read_infinite")]
     pub short_p99_us: f64,
+    /// The same without the messages that were refused or have failed.
+    #[serde(default)]
+    pub delivered_short_p99_us: f64,
 }
 
 /// What the applications observed. It comes from [`Recorder::summarize`](super::Recorder::summarize).

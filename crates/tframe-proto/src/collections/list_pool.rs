@@ -1,4 +1,4 @@
-//! Many double-ended queues in one allocation. A freed node is reused first, so queues that are
+//! Many queues in one allocation. A freed node is reused first, so queues that are
 //! mostly empty share a few cache lines.
 
 /// One queue of a [`ListPool`].
@@ -46,20 +46,10 @@ impl<T> ListPool<T> {
 
     #[inline(always)]
     pub fn get_front(&self, list: &List) -> Option<&T> {
-        self.get_value(list, list.front)
-    }
-
-    #[inline(always)]
-    pub fn get_back(&self, list: &List) -> Option<&T> {
-        self.get_value(list, list.back)
-    }
-
-    #[inline(always)]
-    fn get_value(&self, list: &List, index: u32) -> Option<&T> {
         if list.length == 0 {
             None
         } else {
-            self.nodes[index as usize].value.as_ref()
+            self.nodes[list.front as usize].value.as_ref()
         }
     }
 
@@ -87,11 +77,11 @@ impl<T> ListPool<T> {
     }
 
     #[inline(always)]
-    pub fn pop_end(&mut self, list: &mut List, is_back: bool) -> Option<T> {
+    pub fn pop_front(&mut self, list: &mut List) -> Option<T> {
         if list.length == 0 {
             return None;
         }
-        self.remove_node(list, if is_back { list.back } else { list.front })
+        self.remove_node(list, list.front)
     }
 
     #[inline(always)]
@@ -157,12 +147,11 @@ mod tests {
             for (index, operation, value) in steps {
                 let (list, expected) = &mut lists[index];
                 match operation {
-                    0 => assert_eq!(pool.pop_end(list, false), expected.pop_front()),
-                    1 => assert_eq!(pool.pop_end(list, true), expected.pop_back()),
+                    0 | 1 => assert_eq!(pool.pop_front(list), expected.pop_front()),
                     2 => { pool.remove_matching(list, |value| value % 3 == 0, drop); expected.retain(|value| value % 3 != 0); }
                     _ => { pool.push_back(list, value); expected.push_back(value); }
                 }
-                assert_eq!((pool.get_front(list), pool.get_back(list)), (expected.front(), expected.back()));
+                assert_eq!(pool.get_front(list), expected.front());
                 assert_eq!(pool.get_length(), lists.iter().map(|(_, expected)| expected.len()).sum::<usize>());
             }
         }

@@ -1,6 +1,7 @@
 //! A session: message numbers, deduplication, receipts, the lease and outcomes. It outlives the
 //! paths that carry it.
 
+mod admission;
 mod announcements;
 mod backlog;
 mod budget;
@@ -33,7 +34,7 @@ mod steady;
 mod tag_index;
 mod transfers;
 
-pub use backlog::{Backlog, Choice, QueueTimes, TransferTime};
+pub use backlog::{Backlog, QueueTimes, TransferTime};
 pub use budget::{Charge, Purpose, ReceiveBudget, Reservation, SendBudget, Usage};
 pub use drain::Phase;
 pub use fair_queue::FairQueue;

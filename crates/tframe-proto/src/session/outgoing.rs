@@ -47,7 +47,7 @@ pub struct Submission {
     pub call_deadline_us: u64,
     /// Whether the message fails instead of waiting for a peer that is not ready.
     pub is_fail_fast: bool,
-    /// Whether a throttled session refuses the message.
+    /// Whether an overloaded session refuses the message.
     pub is_refusable: bool,
     /// See `Engine::await_reply`.
     pub is_awaited: bool,
@@ -216,6 +216,8 @@ pub struct Outgoing {
     pub(super) is_carried_over: bool,
     /// Whether the current session has been told of this long message.
     pub(super) is_announced: bool,
+    /// Whether it is in the queue that `Admission` measures.
+    pub(super) is_counted: bool,
 }
 
 impl Outgoing {

@@ -15,6 +15,8 @@ pub struct QuerySchedule {
     is_budget_exceeded: bool,
     /// The session's resolved messages at the start of the round.
     resolved_total: u64,
+    /// The first message without a receipt in the last round, or `u64::MAX` if the next round must query all.
+    first_number: u64,
 }
 
 impl Default for QuerySchedule {
@@ -25,6 +27,7 @@ impl Default for QuerySchedule {
             remaining_resends: 0,
             is_budget_exceeded: false,
             resolved_total: 0,
+            first_number: u64::MAX,
         }
     }
 }
@@ -62,11 +65,19 @@ impl QuerySchedule {
 
     /// Starts the first round of a path, which resends all that the previous path lost.
     pub fn start_unlimited_round(&mut self) {
-        self.remaining_resends = u32::MAX;
+        (self.remaining_resends, self.first_number) = (u32::MAX, u64::MAX);
+    }
+
+    /// Records the round's first message without a receipt, and returns whether that of the previous round has ended. The
+    /// overdue messages then wait in a queue that is being served, and querying all would only add to its load.
+    pub fn update_first_number(&mut self, number: Option<u64>) -> bool {
+        let number = number.unwrap_or(u64::MAX);
+        std::mem::replace(&mut self.first_number, number) < number
     }
 
     /// Returns whether one more message may be resent in this round.
     pub fn take_resend(&mut self) -> bool {
+        self.first_number = u64::MAX;
         let is_allowed = self.remaining_resends > 0;
         self.remaining_resends -= u32::from(is_allowed);
         self.is_budget_exceeded |= !is_allowed;

@@ -6,10 +6,12 @@ use tframe_fabric::{BlockRule, NetworkConfig, Scope};
 use tframe_proto::Nanos;
 
 use super::{Case, Figure, ScenarioOptions, create_row};
+use crate::report::Interval;
 use crate::sim::{MILLISECOND, SECOND, SimReport};
 use crate::workload::{TraceRow, get_load_bytes};
 
 const NORMAL_LOAD: f64 = 0.8;
+const MAX_ACCEPTED_WAIT_MS: f64 = 200.0;
 /// Blocked framing falls back in this time.
 const OVERLOAD_START_NS: Nanos = SECOND;
 
@@ -87,14 +89,24 @@ impl Overload {
         let measurements = &report.common.measurements;
         let overloaded_ms =
             (self.start_ns / MILLISECOND) as f64..=(self.get_end() / MILLISECOND) as f64;
-        let utilizations: Vec<f64> = (measurements.timeline.windows(2))
+        let intervals: Vec<_> = (measurements.timeline.windows(2))
             .filter(|pair| {
                 pair.iter()
                     .all(|interval| overloaded_ms.contains(&interval.start_ms))
             })
-            .map(|pair| pair[0].link_utilization * f64::from(self.sender_count + 1))
+            .map(|pair| pair[0])
             .collect();
-        let last_third = &utilizations[utilizations.len() * 2 / 3..];
+        let last_third = &intervals[intervals.len() * 2 / 3..];
+        let utilization_sum: f64 = last_third
+            .iter()
+            .map(|interval| interval.link_utilization)
+            .sum();
+        let find_worst_wait = |intervals: &[Interval]| {
+            let waits = intervals
+                .iter()
+                .map(|interval| interval.delivered_short_p99_us);
+            waits.fold(0.0, f64::max) / 1e3
+        };
         let counts = measurements.messages;
         let latency_us = measurements
             .latency_by_size
@@ -104,7 +116,7 @@ impl Overload {
         vec![
             Figure::new(
                 "goodput in the last third of the overload",
-                last_third.iter().sum::<f64>() / last_third.len() as f64,
+                utilization_sum * f64::from(self.sender_count + 1) / last_third.len() as f64,
             )
             .require_min(0.9 * self.max_load),
             Figure::new(
@@ -115,6 +127,15 @@ impl Overload {
             // A message may wait for one that has started, and for a millisecond of queues.
             Figure::new("p99 from 1 s after the overload, µs", latency_us)
                 .require_max(3.0 * self.get_transfer_ns() / 1e3 + 1000.0),
+            Figure::new(
+                "accepted short p99 in the last third, ms",
+                find_worst_wait(last_third),
+            )
+            .require_max(MAX_ACCEPTED_WAIT_MS),
+            Figure::new(
+                "accepted short p99 at its worst, ms",
+                find_worst_wait(&measurements.timeline),
+            ),
         ]
     }
 
@@ -302,7 +323,7 @@ mod tests {
             ..MANY_SHORT_SENDERS
         };
         let figures = run_overload(overload);
-        let [wrong_deliveries, goodput, refused_share, recovery] = &figures[..] else {
+        let [wrong_deliveries, goodput, refused_share, recovery, ..] = &figures[..] else {
             panic!("{figures:?}")
         };
         assert!(

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crate::Nanos;
 use crate::congestion::LinkState;
 use crate::engine::data::subflow::SubflowTable;
-use crate::session::{Backlog, Choice, ReceiveBudget, TransferTime, WaitingSummary};
+use crate::session::{Backlog, ReceiveBudget, TransferTime, WaitingSummary};
 use crate::stats::Counters;
 use crate::timeouts::STANDING_QUEUE_NS;
 
@@ -103,8 +103,7 @@ impl LongAdmission {
         };
         self.is_deferring = self
             .backlog
-            .choose_end(now, summary.byte_count, oldest, || newest)
-            != Choice::Oldest;
+            .should_defer_old(now, summary.byte_count, oldest, newest);
         let due_at = summary
             .first_refusal_at
             .unwrap_or(Nanos::MAX)

@@ -15,6 +15,8 @@ const PIPELINE_LENGTH: usize = 8;
 /// After how many further packets a subflow's queues and a sealed flow's keys are prefetched.
 const QUEUE_STAGE: usize = 4;
 const KEY_STAGE: usize = 6;
+/// The packets of a batch that count as marked during a lasting backlog.
+const MARKS_PER_BATCH: usize = 4;
 const NO_SUBFLOW: u32 = u32::MAX;
 
 struct Entry<'a> {
@@ -108,6 +110,20 @@ impl Engine {
         }
         for entry in iter_last(PIPELINE_LENGTH - 1) {
             self.receive_subflow_packet(now, entry.index, &entry.packet, &mut recipient);
+        }
+        if now >= self.data.marks_from {
+            iter_last(MARKS_PER_BATCH).for_each(|entry| self.mark_flow(entry.index));
+        }
+    }
+
+    /// Treats a packet as if a switch had marked it, because the device's backlog stands. The busiest
+    /// senders then keep their short messages, before the device overflows and while they can still refuse more.
+    #[cold]
+    fn mark_flow(&mut self, index: u32) {
+        if let Some(flow) = (self.data.subflows.get_mut(index))
+            .and_then(|subflow| subflow.session.get_path_mut()?.get_flow_mut())
+        {
+            flow.request_congestion_echo();
         }
     }
 

@@ -251,11 +251,9 @@ impl Engine {
             self.refuse_oversized_message(index, number, role);
             return false;
         }
-        if !self.delivery.has_room(role, length) && !self.make_inbound_room(now, index, length) {
+        if !self.delivery.has_room(role, length) && self.has_queued_messages(index) {
             if let Some(subflow) = self.data.subflows.get_mut(index) {
-                let dropped_count =
-                    (subflow.session).handle_full_queue(now, number, role, &mut self.counters);
-                self.delivery.events.set_dropped_count(index, dropped_count);
+                (subflow.session).handle_full_queue(now, number, role, &mut self.counters);
             }
             return false;
         }
@@ -590,11 +588,17 @@ impl Engine {
             }
 
             Some(Frame::HoldingTime(duration)) => session.handle_holding_time(duration),
-            Some(Frame::Throttle(duration)) => session.handle_throttle(now, duration),
+            Some(Frame::Deferred(count)) => session.handle_deferred_count(now, count),
             Some(Frame::Cancel { number }) => {
                 return self.handle_resolved(now, index, number..number + 1, position);
             }
-            Some(Frame::Query(numbers)) => session.handle_query(now, numbers, position, budget)?,
+            Some(Frame::Query(numbers)) => {
+                session.handle_query(now, numbers, position, budget)?;
+                if subflow.held.is_empty() {
+                    session
+                        .report_deferred_count(now, self.delivery.events.count_messages_of(index));
+                }
+            }
             Some(Frame::Missing(numbers)) if numbers.is_empty() => {}
             Some(Frame::Missing(numbers)) => {
                 let id = subflow.id;

@@ -139,7 +139,7 @@ fn flow_of_a_paused_peer_stays_and_each_ping_gets_one_answer() {
 #[test]
 fn peer_with_an_input_backlog_answers_no_ping() {
     let (mut pair, port) = connect_pair();
-    pair.engines[1].set_input_backlog(true);
+    pair.engines[1].set_input_backlog(pair.now, true);
     pair.send_to(1, 1, 100);
     pair.run_with(100 * MILLISECOND, drop_flow(port));
     let counters = pair.engines[0].get_counters();

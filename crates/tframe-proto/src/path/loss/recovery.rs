@@ -8,11 +8,11 @@ use super::{Recovery, Sender};
 use crate::Nanos;
 use crate::collections::RecordId;
 use crate::driver::Class;
-use crate::timeouts::BLOCKED_FLOW_NS;
+use crate::timeouts::{BLOCKED_FLOW_NS, LONG_QUEUE_NS};
 use crate::wire::record::AckPolicy;
 
 const MIN_WINDOW_SEGMENTS: u32 = 2;
-/// Congestion marks leave the short class this many segments, since other traffic may cause them.
+/// Behind a short queue, congestion marks leave the short class this many segments, since other traffic may cause them.
 const MIN_MARKED_WINDOW_SEGMENTS: u32 = 10;
 /// This many unanswered probes indicate congestion.
 const CONGESTION_TIMEOUT_COUNT: u8 = 2;
@@ -301,16 +301,19 @@ impl Sender {
         is_due
     }
 
-    /// Responds to the peer's report of a congestion mark on a record.
+    /// Responds to the peer's report of a congestion mark on a record, or of its own input backlog.
     #[cold]
     pub fn handle_congestion_echo(&mut self, now: Nanos) {
-        if self.scoreboard.get_in_flight(Class::Short)
-            <= MIN_MARKED_WINDOW_SEGMENTS * self.segment_size
-        {
+        let is_queue_long = self.rtt.get_smoothed() >= self.rtt.get_minimum() + LONG_QUEUE_NS;
+        let min_segments = match is_queue_long {
+            true => MIN_WINDOW_SEGMENTS,
+            false => MIN_MARKED_WINDOW_SEGMENTS,
+        };
+        if self.scoreboard.get_in_flight(Class::Short) <= min_segments * self.segment_size {
             return;
         }
         let sent_at = now.saturating_sub(self.rtt.get_smoothed());
-        self.reduce_window(now, Class::Short, sent_at, MIN_MARKED_WINDOW_SEGMENTS);
+        self.reduce_window(now, Class::Short, sent_at, min_segments);
         self.get_recovery().undo_windows[Class::Short as usize] = None;
     }
 

@@ -1,0 +1,65 @@
+# One admission rule
+
+## The problem
+
+Each queue had its own rules: the sender's records, its segmented messages and each receive queue measured a service rate, chose between oldest and newest first, and
+started a throttle after 0.4 s of growth, with exemptions for pauses, outages and closed loops. Two queues had no rule: a switch's, and the receive ring. At twice an engine's
+capacity 1% of the accepted calls waited 1.4 s, and an overloaded engine's peers learnt of the overload only from its ring's drops.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A window that the receiver grants from its dequeue rate | Rejected on paper, and not built. A receiver sees only its reader's queue. In an overload of a link or an engine that queue is empty, and the wait is in the switch, the ring or the sender. The sender needs an estimate of its own for those, and that one covers the reader too |
+| Refuse while the oldest message is older than the target | Rejected on paper: at ten times the capacity, the queue holds 1 s when its oldest message is 100 ms old |
+| Shed accepted messages (CoDel) | Rejected on paper: it fails work that could finish, after every stall of a host |
+| **The sender divides its messages without a receipt by the rate of receipts** | Chosen. It costs the fast path two comparisons and two counters |
+
+The receiver still states the two facts that only it has:
+
+- **Its application holds the messages** (`Deferred`, in the answer to a query). A receipt that is deferred for 300 ms looks like a queue of 300 ms, and a limit from that rate would shrink to nothing.
+- **Its ring has a standing backlog.** It marks four packets of each batch as a switch would, and the existing ECE echo shrinks the busiest flows' windows. The backlog then waits at
+  the senders, packed into full records. A window from the round trip alone was rejected on paper: a peer that polls every 16 ms would get 4 KiB per poll.
+
+Refusals start at 125 ms and then hold 30 ms. The gap between them is the tolerance for bursts and stalls. The limit `rate × 30 ms + 2` is FAST TCP's, and equalizes the senders' rates.
+
+## What each part gains
+
+One simulated engine with 199 peers and `lanmark`'s traffic in both directions, for 0.7 s. Its capacity is about 9.3 Gb/s, and 12.8 are offered. Each row adds to the one above. The waits are the p99 of the accepted short messages, in intervals of 35 ms.
+
+| | Delivered, Gb/s | Ring drops | Wait in the second half, ms | At its worst |
+| --- | --- | --- | --- | --- |
+| The earlier rules | 9.1 | 26,922 | Not measured | 484 or more |
+| The rule, without marks | 8.9 | 25,862 | 70 to 390 | 642 |
+| Marks | 8.9 | 0 | 44 to 340 | 403 |
+| A round queries only the oldest message while that advances | 8.8 | 0 | 35 to 111 | 371 |
+| The highest sample decays in 80 ms instead of 160 | 8.9 | 0 | 37 to 60 | 197 |
+
+**Queries hid the queue.** A request's receipt normally travels in its reply. When replies waited at their sender, a query drew all those receipts at once, the caller saw a high rate and an empty queue, and
+called more. Each round also cost a frame per message, because replies split the ranges.
+
+**The highest sample is wrong during an overload.** A limit sends messages in bunches, and 5 ms samples then overestimated the rate 2.5 times. 200 senders of 1,000 bytes at twice and ten times 1 Gb/s, simulated:
+
+| The rate during an overload; the target | Lasting wait at twice; at ten times, ms | In the first 0.15 s |
+| --- | --- | --- |
+| The highest recent 5 ms sample; 50 ms | 190 to 260; 230 to 730 | 239; 612 |
+| The highest sample of a whole wait; 50 ms | 53; 55 | 225; 535 |
+| Their mean; 50 ms | 54; 55 | 224; 535 |
+| **Their mean; 30 ms** | 34; 35 | 164; 451 |
+
+**A wrong guess:** that the backlog of an outage needed no exemption, because it does not grow. Messages that move from a dead subflow arrive at 250,000 a second and leave at a paced rate, and 5,674 new ones were refused behind them.
+
+## The rig
+
+Two cores of a Zen 3 guest, with four rigs side by side. They carry 561,000 messages a second and 4.5 to 5.4 Gb/s without refusals, and not 640,000. The offer is 960,000 a second. Three runs each, second half of 4 s:
+
+| Marks per batch; the least window | Thousand messages/s | Gb/s | Ring drops, thousands |
+| --- | --- | --- | --- |
+| None | 455, 572, 402 | 2.6, 5.2, 3.3 | 67, 77, 98 |
+| 1; 10 segments | 489, 344, 637 | 2.9, 2.8, 3.7 | 0, 76, 31 |
+| 1; 2 segments | 481, 370, 557 | 2.7, 3.3, 3.2 | 0, 47, 42 |
+| **4; 2 segments** | 783, 612, 670 | 5.0, 3.7, 4.1 | 9, 10, 85 |
+| The same, without [input before sends](saturated-engine.md#input-before-sends) | 430, 510, 363 | 3.7, 2.9, 3.1 | 143, 10, 88 |
+| 8, from 300 µs of backlog; 2 segments | 526, 606, 506 | 4.5, 3.5, 3.0 | 0, 3, 58 |
+
+A switch's marks must not shrink a window that far, because long messages may cause them. So the floor is two segments only behind a queue of 300 µs.
