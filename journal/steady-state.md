@@ -20,6 +20,8 @@ one function without loss recovery, holes or tags, and sent by one without contr
 | A compact representation that is converted on leaving the state | Rejected: every read-only method would see stale state, and a token ends the state every 50 ms |
 | **Every mutable access through `SubflowTable`, except those named `steady`** | Chosen: new code is correct by default, and the price is one general transmission |
 
+A flow that has met an in-order firewall, or an outage that looked like one, stays on the general path, because it repeats acknowledgments by a rule that no deadline expresses.
+
 Debug builds, and so the fault seeds, assert at each use that the state still holds, and that its deadline is not after the exact one.
 
 ## Measure

@@ -140,3 +140,33 @@ fn fast_and_general_path_give_the_same_packets_events_and_counters() {
         }
     }
 }
+
+#[test]
+fn long_messages_and_losses_end_the_steady_state_and_short_messages_keep_it() {
+    let is_steady = |pair: &Pair| {
+        let mut subflows = pair.engines[0].data.subflows.iter();
+        subflows.next().unwrap().session.is_steady()
+    };
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 1);
+    pair.run(20 * MILLISECOND);
+    // A timer ends the state too, until the next transmission.
+    pair.send_to(1, 0, 1);
+    pair.run(MILLISECOND);
+    assert!(is_steady(&pair));
+
+    pair.send_to(1, 1, 1000);
+    assert_eq!(pair.engines[0].get_owner(get_address(1).into()), Some(0));
+    assert!(is_steady(&pair), "after a short message");
+
+    pair.send_to(1, 2, 100_000);
+    assert!(!is_steady(&pair), "after a long message");
+    pair.run(MILLISECOND);
+    assert!(is_steady(&pair), "after its receipt");
+
+    pair.send_to(1, 3, 1000);
+    pair.run_with(10 * MILLISECOND, drop_packets_of(0));
+    assert!(!is_steady(&pair), "during a loss");
+    pair.run(30 * MILLISECOND);
+    assert_eq!(pair.list_confirmed_tags(), [0, 0, 1, 2, 3]);
+}
