@@ -47,7 +47,7 @@ from ring, so there is one provider; QUIC's published rates were measured with r
 
 Keeping each record's ciphertext for retransmissions would need neither old keys nor the comparison. It was not
 built: it doubles the bytes that a record in flight keeps in the cache, and rules out sealing straight into a
-device's buffer. Tagged bursts do keep their ciphertext, because a message's memory may be shared with an application.
+device's buffer. Tagged bursts kept theirs at first, and [no longer do](#towards-the-ciphers-limit).
 
 A record's length is still counted with a checksum everywhere above `path/`, and a sealed flow reports a capacity
 that is 8 bytes lower. Records are built before their path is known, and their descriptor's cache line is full.
@@ -86,6 +86,9 @@ One call costs a host one send and one receive.
 
 The whole run also includes changed inlining in the simulator; send and receive alone are 0.9%. The gain was all on the
 send side. The separate receive loop gained nothing, and its 24 instructions are spread over a dozen source files.
+
+With the steady state, the source lines that test for sealing or credentials have 11 instructions per message in the same run, against about 1,870 per call. That
+is a lower bound, because it omits inlined library code.
 
 Sealing each burst into a new vector took 78,646 page faults in `benches/sealing.rs`, and a pooled buffer 4,548.
 
@@ -154,12 +157,56 @@ load 0.5 were not traced. These runs still had the [40 ms stall](tls-exchange.md
 aws-lc uses VAES only together with AVX-512, so Zen 3 runs its 128-bit code; the estimate of 0.95
 cores assumed the wide code. ring 0.17.14 has VAES for AVX2, and is the next thing to measure on such processors.
 
+## Towards the cipher's limit
+
+Nanoseconds to seal with one cached key on an idle Zen 3, as the usual value of six runs. aws-lc-rs 1.20 is the newest release, and AWS-LC's
+port of VAES to AVX2 is an open pull request (aws/aws-lc#2934).
+
+| Bytes | 16 | 300 | 603 | 1,003 | 1,432 | 8,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| aws-lc-rs 1.20 | 126 | 220 | 307 | 404 | 509 | 2,009 |
+| **ring 0.17.14, with the copy that it needs** | 89 | 174 | 226 | 277 | 335 | 1,222 |
+| graviola 0.4 | 98 | 200 | 304 | 405 | 457 | 2,055 |
+| ipsec-mb 1.3, a system library | 31 | 99 | 176 | 271 | 375 | 1,933 |
+| AEGIS-128L of the crate `aegis` 0.10, which is another cipher | 40 | 60 | 85 | 109 | 138 | 585 |
+
+On Zen 5, AWS-LC takes 207 and 253 ns for 603 and 1,432 bytes, and ring 210 and 331. So `tframe-aead` selects by the processor's features.
+
+**The limit.** The rig's host seals or opens 4 million records and 1.6 million segments a second. That is 2.0 cores of Zen 3 with AWS-LC, 1.45 with ring
+and 0.56 with AEGIS. A plaintext message of `rate` takes 385 ns, so ring, less the checksum that it replaces, allows a ratio of about 0.66. A plaintext segment takes 320 ns, which allows about 0.55. Each
+gain of the plaintext path lowers both.
+
+Each variant ran in one binary on Zen 3, in three alternated rounds. The first round was disturbed.
+
+| Variant | Millions of short messages/s | Messages of 4 MiB/s | The rig on eight cores, 4 s: held; p99 in µs |
+| --- | --- | --- | --- |
+| Plaintext | 2.49, 2.80, 2.59 | 564, 1,134, 1,046 | 3; 134, 86, 451 |
+| AWS-LC | 0.73, 1.38, 1.28 | 322, 334, 432 | |
+| **ring** | 0.92, 1.63, 1.62 | 384, 462, 544 | 3; 285, 157, 496 |
+| Also prefetching the sealer's key before a send, and the next segment's source | 1.20, 1.69, 1.28 | 376, 464, 506 | 1; 199, 309, 190 |
+
+ring alone gains 18 to 27% for short messages and 19 to 38% for long ones. The two prefetches gained nothing, and were dropped.
+
+| Other change | Evidence |
+| --- | --- |
+| A burst is sealed into the engine's own buffer, and keeps 16 bytes of each segment instead of its ciphertext. It had taken a buffer from the pool that all engines share | 688, 494 and 558 messages/s became 834, 600 and 592 on a shared Zen 5, together with the next row |
+| The nonce is stored in the words in which it is loaded | That load had a quarter of the samples of the sealed send, or 1% of the core |
+| A segment is decrypted into its message without zeroing the range first | Not measured alone |
+| Sealed records take the steady receive path, and a flow's ciphers three cache lines instead of six | Not measured alone |
+| Not built: no associated data, with the flags in the nonce | 15 ns of each unit with ring, for a change of a reviewed format |
+
+The rig had not held with TLS before. How much of that is due to these changes is unknown, because the plaintext path and the buffer reserve improved at the same time.
+
+**What stands in the way.** AES-GCM. With `AF_PACKET`, AWS-LC has 11.3% of the core and tframe's sealing code 1.5%. On the rig the host is never idle, and its receive ring and input are 53 to 80% of a
+message near the p99. The peers are not the limit: their busiest thread has a load of 0.73. A third of a short unit's time is the libraries' set-up, which ipsec-mb shows to be avoidable.
+AEGIS would meet the three ratios of rates by these figures, and has no expanded key to miss the cache. It needs a third library and a negotiation that rustls's provider lacks.
+
 ## Checks
 
 - 12,500 sealed fault schedules audited 44 million nonces without a reuse (simulated). One seed broke a promise, and
   does so without sealing too.
-- With the temporary change, the outside checker's fault, fallback, middlebox, conntrack and head-of-line tests passed 103 of 104.
-  The other one requires the payload in a capture.
+- 1,500 schedules with `--forge` broke no promise (simulated). `tframe bench --hosts 4 --tls`, with real kernels and 2% of the packets forged for 400 ms, delivered all 64,230 messages once.
+- `checker/run quick --tls` has the results of a plaintext run. Tests with a plaintext client, the dissector or a tool without a configuration stay in plaintext.
 - libFuzzer ran `sealed` 4.6 million times and `flow` 337,000 times, without a finding.
 
 The Wireshark dissector does not know sealed records.

@@ -47,6 +47,17 @@ fn only_listed_principals_connect_whatever_their_name() {
     assert!(policy.check_peer(&search, None).is_err());
 }
 
+/// Each case has an address, and whether each of `get_principals` may answer there.
+#[track_caller]
+fn assert_answers(policy: &Policy, cases: &[(&str, [bool; 2])]) {
+    for &(address, expected) in cases {
+        let address = address.parse().unwrap();
+        let results =
+            get_principals().map(|principal| policy.check_address(&principal, address).is_ok());
+        assert_eq!(results, expected, "{address}");
+    }
+}
+
 #[test]
 fn the_longest_subnet_says_who_answers_at_an_address() {
     let policy: Policy = toml::from_str(&format!(
@@ -56,18 +67,16 @@ fn the_longest_subnet_says_who_answers_at_an_address() {
         "2001:db8::/32" = []"#
     ))
     .unwrap();
-    for (address, expected) in [
-        ("192.0.2.1", [true, false]),
-        ("::ffff:192.0.2.1", [true, false]),
-        ("192.0.2.200", [false, true]),
-        ("2001:db8::1", [false, false]),
-        ("198.51.100.1", [true, true]),
-    ] {
-        let address = address.parse().unwrap();
-        let results =
-            get_principals().map(|principal| policy.check_address(&principal, address).is_ok());
-        assert_eq!(results, expected, "{address}");
-    }
+    assert_answers(
+        &policy,
+        &[
+            ("192.0.2.1", [true, false]),
+            ("::ffff:192.0.2.1", [true, false]),
+            ("192.0.2.200", [false, true]),
+            ("2001:db8::1", [false, false]),
+            ("198.51.100.1", [true, true]),
+        ],
+    );
 }
 
 #[test]
@@ -80,17 +89,15 @@ fn a_subnet_of_mapped_addresses_restricts_ipv4_peers() {
         "::/0" = []"#
     ))
     .unwrap();
-    for (address, expected) in [
-        ("192.0.2.1", [true, false]),
-        ("192.0.2.129", [false, true]),
-        ("192.0.2.200", [false, false]),
-        ("198.51.100.1", [true, true]),
-    ] {
-        let address = address.parse().unwrap();
-        let results =
-            get_principals().map(|principal| policy.check_address(&principal, address).is_ok());
-        assert_eq!(results, expected, "{address}");
-    }
+    assert_answers(
+        &policy,
+        &[
+            ("192.0.2.1", [true, false]),
+            ("192.0.2.129", [false, true]),
+            ("192.0.2.200", [false, false]),
+            ("198.51.100.1", [true, true]),
+        ],
+    );
 }
 
 #[test]
@@ -101,10 +108,7 @@ fn two_spellings_of_one_subnet_both_apply() {
         "192.0.2.9/24" = ["{SEARCH}", "{INDEX}"]"#
     ))
     .unwrap();
-    let address = "192.0.2.1".parse().unwrap();
-    let results =
-        get_principals().map(|principal| policy.check_address(&principal, address).is_ok());
-    assert_eq!(results, [true, false]);
+    assert_answers(&policy, &[("192.0.2.1", [true, false])]);
 }
 
 #[test]
