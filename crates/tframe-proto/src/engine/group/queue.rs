@@ -4,6 +4,7 @@
 //! under its lock. So each writer's hand-offs keep their order, and those in the batch also keep their order
 //! with all that any engine has sent before or posts afterwards.
 
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, fence};
 use std::sync::{Mutex, MutexGuard, PoisonError, RwLock, TryLockError};
@@ -19,8 +20,7 @@ const SPARE_LENGTH: usize = 256;
 const SPARE_BYTES: usize = 64 << 10;
 /// A batch is trimmed if it has room for this many times the recent peak.
 const TRIM_RATIO: usize = 16;
-/// How far the writer and the reader of a batch prefetch. Another core has used its memory last.
-const WRITE_PREFETCH_BYTES: usize = 1024;
+/// How far the reader of a batch prefetches. Another core has written it.
 const READ_PREFETCH_BYTES: usize = 4096;
 
 /// Hand-offs, and the bytes that belong to them in the same order. Engines exchange whole batches, so
@@ -46,10 +46,6 @@ impl<T> Batch<T> {
 
     #[inline]
     pub(super) fn push_with_bytes(&mut self, handoff: T, bytes: &[u8]) {
-        let end = self.bytes.as_ptr_range().end;
-        for offset in (0..bytes.len().min(WRITE_PREFETCH_BYTES)).step_by(64) {
-            branches::prefetch_write_data::<u8, 0>(end.wrapping_add(offset));
-        }
         self.handoffs.push(handoff);
         self.bytes.extend_from_slice(bytes);
     }
@@ -69,6 +65,54 @@ impl<T> Batch<T> {
         if TRIM_RATIO * peak_length < self.handoffs.capacity() {
             self.handoffs.shrink_to(SPARE_LENGTH);
             self.bytes.shrink_to(SPARE_BYTES);
+        }
+    }
+}
+
+/// The hand-offs that an engine has taken from its queue, and has yet to run.
+pub struct TakenBatch<T> {
+    pub handoffs: VecDeque<T>,
+    pub bytes: Vec<u8>,
+    /// The bytes of the hand-offs that have run.
+    pub read_length: usize,
+}
+
+impl<T> Default for TakenBatch<T> {
+    fn default() -> Self {
+        Batch::default().into()
+    }
+}
+
+impl<T> From<Batch<T>> for TakenBatch<T> {
+    #[inline]
+    fn from(Batch { handoffs, bytes }: Batch<T>) -> Self {
+        Self {
+            handoffs: handoffs.into(),
+            bytes,
+            read_length: 0,
+        }
+    }
+}
+
+impl<T> TakenBatch<T> {
+    /// Lets `update` use the buffers of a batch without hand-offs.
+    #[inline]
+    pub(super) fn reuse_buffers(&mut self, update: impl FnOnce(&mut Batch<T>)) {
+        if self.handoffs.is_empty() {
+            let Self {
+                mut handoffs,
+                mut bytes,
+                ..
+            } = std::mem::take(self);
+            // This also rewinds it, so that the conversion moves nothing.
+            handoffs.clear();
+            bytes.clear();
+            let mut batch = Batch {
+                handoffs: handoffs.into(),
+                bytes,
+            };
+            update(&mut batch);
+            *self = batch.into();
         }
     }
 }
@@ -142,7 +186,7 @@ impl<T> HandoffQueue<T> {
     }
 
     /// Empties `unsent` into the queue. Returns false if it has not waited for the lock.
-    pub(super) fn send_batch(&self, unsent: &mut Batch<T>, must_wait: bool) -> bool {
+    fn send_batch(&self, unsent: &mut Batch<T>, must_wait: bool) -> bool {
         let Some(mut batch) = self.lock_batch(must_wait) else {
             return false;
         };
@@ -183,10 +227,12 @@ impl<T> HandoffQueue<T> {
 
 /// One engine's end of another's queue.
 pub(super) struct QueueWriter<T> {
-    /// Posted for the locked batch.
+    /// Posted since the last flush.
     pub unsent: Batch<T>,
+    /// Whether one of those must keep its order with the hand-offs of other engines.
+    needs_lock: bool,
     ring: Option<RingWriter<T>>,
-    /// Whether the ring has got a hand-off since the last `notify_reader`.
+    /// Whether the ring has got a batch since the last `notify_reader`.
     is_notification_due: bool,
 }
 
@@ -194,6 +240,7 @@ impl<T> Default for QueueWriter<T> {
     fn default() -> Self {
         Self {
             unsent: Batch::default(),
+            needs_lock: false,
             ring: None,
             is_notification_due: false,
         }
@@ -201,29 +248,39 @@ impl<T> Default for QueueWriter<T> {
 }
 
 impl<T> QueueWriter<T> {
-    /// Writes a hand-off to the ring if possible, and otherwise to `unsent`.
-    #[inline]
-    pub fn post_handoff(&mut self, queue: &HandoffQueue<T>, mut handoff: T, bytes: &[u8]) {
-        let ring = self.ring.get_or_insert_with(|| queue.open_ring());
-        if self.unsent.handoffs.is_empty() && !queue.has_handoffs.load(Acquire) {
-            match ring.try_push(handoff, bytes) {
-                Ok(()) => return self.is_notification_due = true,
-                Err(refused) => handoff = refused,
-            }
-        }
+    /// Posts a hand-off that must pass through the locked batch.
+    pub fn post_ordered(&mut self, handoff: T, bytes: &[u8]) {
+        self.needs_lock = true;
         self.unsent.push_with_bytes(handoff, bytes);
     }
 
-    /// Wakes the reader of new hand-offs in the ring, unless it is polling.
+    /// Moves the posted hand-offs to the ring, if they may take it and fit. Returns whether
+    /// `notify_reader` is due.
+    #[inline]
+    pub fn write_ring(&mut self, queue: &HandoffQueue<T>) -> bool {
+        if !self.unsent.handoffs.is_empty() && !self.needs_lock {
+            let ring = self.ring.get_or_insert_with(|| queue.open_ring());
+            let Batch { handoffs, bytes } = &mut self.unsent;
+            self.is_notification_due |=
+                !queue.has_handoffs.load(Acquire) && ring.try_push(handoffs, bytes);
+        }
+        self.is_notification_due
+    }
+
+    /// Wakes the reader of new hand-offs in the ring, unless it is polling. A `SeqCst` fence must follow
+    /// `write_ring`; it pairs with the one in `QueueReader::set_polling`.
     #[inline]
     pub fn notify_reader(&mut self, queue: &HandoffQueue<T>) {
-        if std::mem::take(&mut self.is_notification_due) {
-            // It pairs with the fence in `QueueReader::set_polling`.
-            fence(SeqCst);
-            if !queue.is_polling.load(Relaxed) {
-                queue.wake_engine();
-            }
+        if std::mem::take(&mut self.is_notification_due) && !queue.is_polling.load(Relaxed) {
+            queue.wake_engine();
         }
+    }
+
+    /// Moves the posted hand-offs to the locked batch. Returns false if it has not waited for the lock.
+    pub fn write_locked(&mut self, queue: &HandoffQueue<T>, must_wait: bool) -> bool {
+        let is_sent = queue.send_batch(&mut self.unsent, must_wait);
+        self.needs_lock &= !is_sent;
+        is_sent
     }
 }
 
@@ -246,7 +303,12 @@ impl<T> Default for QueueReader<T> {
 impl<T> QueueReader<T> {
     #[inline(always)]
     pub fn has_handoffs(&self, queue: &HandoffQueue<T>) -> bool {
-        queue.has_handoffs() || self.rings.iter().any(RingReader::has_handoffs)
+        queue.has_handoffs() | self.poll_rings()
+    }
+
+    #[inline(always)]
+    fn poll_rings(&self) -> bool {
+        (self.rings.iter()).fold(false, |has_slots, ring| has_slots | ring.poll_slots())
     }
 
     /// After a change to false, each hand-off shows in `has_handoffs` or wakes the engine.
@@ -269,11 +331,10 @@ impl<T> QueueReader<T> {
         if batch.is_some() {
             self.rings.append(&mut super::lock(&queue.new_rings));
         }
-        for ring in self.rings.iter_mut().filter(|ring| ring.has_handoffs()) {
-            ring.prefetch_bytes();
-        }
-        for ring in self.rings.iter_mut().filter(|ring| ring.has_handoffs()) {
-            ring.take_handoffs(&mut empty.handoffs, &mut empty.bytes);
+        if self.poll_rings() {
+            self.rings.iter_mut().for_each(RingReader::prefetch_slots);
+            (self.rings.iter_mut())
+                .for_each(|ring| ring.take_slots(&mut empty.handoffs, &mut empty.bytes));
         }
         let Some(mut batch) = batch else { return };
         std::mem::swap(&mut *batch, &mut self.spare);
@@ -319,7 +380,8 @@ mod tests {
         queue.set_waker(counter.clone().into());
         for (is_polling, expected_count) in [(true, 0), (false, 1)] {
             reader.set_polling(&queue, is_polling);
-            writer.post_handoff(&queue, (), b"");
+            writer.unsent.push_with_bytes((), b"");
+            assert!(writer.write_ring(&queue));
             writer.notify_reader(&queue);
             assert!(reader.has_handoffs(&queue) && !queue.has_handoffs());
             assert_eq!(counter.0.load(Relaxed), expected_count);
@@ -342,11 +404,12 @@ mod tests {
                 let (is_locked, bytes) = (*number % 23 == 0, get_bytes(*number));
                 let handoff = (*number, index, is_locked);
                 match is_locked {
-                    true => writer.unsent.push_with_bytes(handoff, &bytes),
-                    false => writer.post_handoff(&queue, handoff, &bytes),
+                    true => writer.post_ordered(handoff, &bytes),
+                    false => writer.unsent.push_with_bytes(handoff, &bytes),
                 }
+                writer.write_ring(&queue);
                 if !writer.unsent.handoffs.is_empty() {
-                    queue.send_batch(&mut writer.unsent, true);
+                    writer.write_locked(&queue, true);
                 }
                 *number += 1;
                 drop(number);

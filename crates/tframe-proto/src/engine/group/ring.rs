@@ -1,92 +1,104 @@
 //! A single-producer ring for the frequent hand-offs from one engine to another.
+//!
+//! Hand-offs and their bytes share one sequence of slots, so a batch changes one position, and its reader
+//! waits for two cache misses in sequence: that position, and then all slots at once.
 
-use rtrb::{Consumer, Producer, PushError, RingBuffer};
+use rtrb::{Consumer, Producer, RingBuffer};
 
 use crate::collections::prefetch_range;
 
 /// An engine cycles through two rings for each other engine, and all of them must fit its cache.
 /// A larger backlog goes to the locked queue, whose cost it then divides among many hand-offs.
-const RING_LENGTH: usize = 32;
-const RING_BYTES: usize = 16 << 10;
-/// How far the writer prefetches for the next hand-off. The reader has used that memory last.
-const WRITE_PREFETCH_BYTES: usize = 768;
+const RING_LENGTH: usize = 128;
+/// With its length and discriminant, a slot of bytes fills three cache lines.
+const SLOT_BYTES: usize = 184;
+/// How many slots the writer prefetches for the next batch. The reader has used that memory last.
+const WRITE_PREFETCH_SLOTS: usize = 10;
+const READ_PREFETCH_BYTES: usize = 2048;
 
-pub(super) struct RingWriter<T> {
-    /// Each with the length of its bytes.
-    handoffs: Producer<(T, usize)>,
-    bytes: Producer<u8>,
+#[repr(align(64))]
+enum Slot<T> {
+    Handoff(T),
+    /// A part of a batch's bytes, and its length without the padding.
+    Bytes([u8; SLOT_BYTES], u8),
 }
 
-pub(super) struct RingReader<T> {
-    handoffs: Consumer<(T, usize)>,
-    bytes: Consumer<u8>,
-}
+pub(super) struct RingWriter<T>(Producer<Slot<T>>);
+
+pub(super) struct RingReader<T>(Consumer<Slot<T>>);
 
 pub(super) fn create_ring<T>() -> (RingWriter<T>, RingReader<T>) {
-    let ((handoffs, read_handoffs), (bytes, read_bytes)) =
-        (RingBuffer::new(RING_LENGTH), RingBuffer::new(RING_BYTES));
-    let reader = RingReader {
-        handoffs: read_handoffs,
-        bytes: read_bytes,
-    };
-    (RingWriter { handoffs, bytes }, reader)
-}
-
-/// Starts to load at most `count` of the slots that `producer` writes next.
-#[inline(always)]
-fn prefetch_slots<T>(producer: &mut Producer<T>, count: usize) {
-    if let Ok(mut chunk) = producer.write_chunk_uninit(count.min(producer.cached_slots())) {
-        let slots = chunk.as_mut_slices().0;
-        for offset in (0..size_of_val(slots)).step_by(64) {
-            branches::prefetch_write_data::<u8, 0>(slots.as_ptr().wrapping_byte_add(offset).cast());
-        }
-    }
+    let (producer, consumer) = RingBuffer::new(RING_LENGTH);
+    (RingWriter(producer), RingReader(consumer))
 }
 
 impl<T> RingWriter<T> {
-    /// Publishes `handoff` and its `bytes`, or returns it if they do not fit.
+    /// Empties `handoffs` and their `bytes` into the ring, or returns false if they do not fit.
     #[inline]
-    pub(super) fn try_push(&mut self, handoff: T, bytes: &[u8]) -> Result<(), T> {
-        if self.handoffs.is_full() || self.bytes.push_entire_slice(bytes).is_err() {
-            return Err(handoff);
+    pub(super) fn try_push(&mut self, handoffs: &mut Vec<T>, bytes: &mut Vec<u8>) -> bool {
+        let (length, byte_slot_count) = (bytes.len(), bytes.len().div_ceil(SLOT_BYTES));
+        let Ok(chunk) = self.0.write_chunk_uninit(handoffs.len() + byte_slot_count) else {
+            return false;
+        };
+        bytes.resize(byte_slot_count * SLOT_BYTES, 0);
+        let byte_slots = (bytes.as_chunks().0.iter().enumerate()).map(|(index, part)| {
+            Slot::Bytes(*part, (length - index * SLOT_BYTES).min(SLOT_BYTES) as u8)
+        });
+        chunk.fill_from_iter(handoffs.drain(..).map(Slot::Handoff).chain(byte_slots));
+        bytes.clear();
+        self.prefetch_slots();
+        true
+    }
+
+    #[inline(always)]
+    fn prefetch_slots(&mut self) {
+        if let Ok(mut chunk) = self.0.write_chunk_uninit(WRITE_PREFETCH_SLOTS) {
+            let (first, second) = chunk.as_mut_slices();
+            for slot in first.iter().chain(&*second) {
+                for offset in (0..size_of_val(slot)).step_by(64) {
+                    let line = slot.as_ptr().wrapping_byte_add(offset);
+                    branches::prefetch_write_data::<u8, 0>(line.cast());
+                }
+            }
         }
-        (self.handoffs.push((handoff, bytes.len())))
-            .map_err(|PushError::Full((handoff, _))| handoff)?;
-        prefetch_slots(&mut self.handoffs, 1);
-        prefetch_slots(&mut self.bytes, WRITE_PREFETCH_BYTES);
-        Ok(())
     }
 }
 
 impl<T> RingReader<T> {
+    /// Loads the writer's position. It has no branch on that, so the cache misses of several rings overlap.
     #[inline(always)]
-    pub(super) fn has_handoffs(&self) -> bool {
-        !self.handoffs.is_empty()
+    pub(super) fn poll_slots(&self) -> bool {
+        self.0.slots() > 0
     }
 
-    /// Starts to load the published bytes, so that their cache misses overlap with those of other rings.
+    /// Starts to load the slots that the last poll has found.
     #[inline]
-    pub(super) fn prefetch_bytes(&mut self) {
-        if let Ok(chunk) = self.bytes.read_chunk(self.bytes.slots()) {
-            let bytes = chunk.as_slices().0;
-            prefetch_range(bytes.as_ptr(), bytes.len().min(2 * WRITE_PREFETCH_BYTES));
+    pub(super) fn prefetch_slots(&mut self) {
+        if let Ok(chunk) = self.0.read_chunk(self.0.cached_slots()) {
+            for slots in <[_; 2]>::from(chunk.as_slices()) {
+                let length = size_of_val(slots).min(READ_PREFETCH_BYTES);
+                prefetch_range(slots.as_ptr().cast(), length);
+            }
         }
     }
 
-    /// Appends all that has been published to `handoffs` and `bytes`.
+    /// Appends the slots that the last poll has found to `handoffs` and `bytes`.
     #[inline]
-    pub(super) fn take_handoffs(&mut self, handoffs: &mut Vec<T>, bytes: &mut Vec<u8>) {
-        let mut byte_count = 0;
-        if let Ok(chunk) = self.handoffs.read_chunk(self.handoffs.slots()) {
-            handoffs.extend(chunk.into_iter().map(|(handoff, length)| {
-                byte_count += length;
-                handoff
-            }));
+    pub(super) fn take_slots(&mut self, handoffs: &mut Vec<T>, bytes: &mut Vec<u8>) {
+        // Committing an empty chunk would take the position's cache line from the writer.
+        if let count @ 1.. = self.0.cached_slots()
+            && let Ok(chunk) = self.0.read_chunk(count)
+        {
+            for slot in chunk {
+                match slot {
+                    Slot::Handoff(handoff) => handoffs.push(handoff),
+                    Slot::Bytes(part, length) => {
+                        let end = bytes.len() + usize::from(length);
+                        bytes.extend_from_slice(&part);
+                        bytes.truncate(end);
+                    }
+                }
+            }
         }
-        let chunk = (self.bytes.read_chunk(byte_count)).expect("bytes precede their hand-off");
-        let (first, second) = chunk.as_slices();
-        bytes.extend_from_slice(first);
-        bytes.extend_from_slice(second);
-        chunk.commit_all();
     }
 }

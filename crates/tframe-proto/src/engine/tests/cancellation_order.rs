@@ -280,8 +280,9 @@ fn late_cancellation_spares_a_later_call_with_its_tag() {
 }
 
 /// Each slot has one call at a time, with the slot's index as its tag. No call gets a reply, so it
-/// must end if and only if it is cancelled.
-fn check_random_interleaving(seed: u64) {
+/// must end if and only if it is cancelled. If the engines `have_input_backlog`, each call follows
+/// enough others that its owner defers it.
+fn check_random_interleaving(seed: u64, have_input_backlog: bool) {
     #[derive(Clone, Copy, Debug, PartialEq)]
     enum SlotState {
         Free,
@@ -299,11 +300,17 @@ fn check_random_interleaving(seed: u64) {
     };
     let (mut group, mut slots) = (EngineGroup::new(), [SlotState::Free; 4]);
     let mut random = fastrand::Rng::with_seed(seed);
+    for engine in &mut group.engines {
+        engine.set_input_backlog(group.pair.now, have_input_backlog);
+    }
     for _ in 0..300 {
         let (now, index, slot) = (group.pair.now, random.usize(..3), random.usize(..4));
         let tag = slot as u64;
         match random.u8(..20) {
             0..4 if slots[slot] == SlotState::Free => {
+                if have_input_backlog {
+                    group.run_as_side(0, |pair| start_calls(pair, 100..112, 10));
+                }
                 group.run_as_side(0, |pair| start_calls(pair, tag..tag + 1, 10));
                 slots[slot] = SlotState::Open;
             }
@@ -312,6 +319,7 @@ fn check_random_interleaving(seed: u64) {
                 slots[slot] = SlotState::Cancelled;
             }
             6..9 => group.engines[index].move_all_peers(random.usize(..3)),
+            9..12 if have_input_backlog => group.engines[index].handle_timers(now),
             9..12 => group.engines[index].handle_handoffs(now),
             12..15 => group.engines[index].group.flush_queue(random.usize(..3)),
             15 => _ = group.pair.engines[1].connect(now, get_address(0)),
@@ -329,7 +337,30 @@ fn check_random_interleaving(seed: u64) {
 
 #[test]
 fn cancellation_ends_exactly_its_calls_in_any_order_of_hand_offs() {
-    (0..1000).for_each(check_random_interleaving);
+    (0..1000).for_each(|seed| check_random_interleaving(seed, false));
+}
+
+#[test]
+fn cancellation_ends_exactly_its_calls_while_their_owner_defers_them() {
+    (0..200).for_each(|seed| check_random_interleaving(seed, true));
+}
+
+#[test]
+fn owner_with_an_input_backlog_defers_sends_for_a_limited_time() {
+    let mut group = EngineGroup::with_posted_call();
+    group.run_as_side(0, |pair| start_calls(pair, 1..1000, 10));
+    group.engines[0].flush_handoffs();
+    let (now, owner) = (group.pair.now, &mut group.engines[2]);
+    let mut count_sends = |time, has_input_backlog| {
+        let initial_count = owner.get_counters().handoffs_received;
+        owner.set_input_backlog(time, has_input_backlog);
+        owner.handle_timers(time);
+        let count = owner.get_counters().handoffs_received - initial_count;
+        (count, owner.has_handoffs())
+    };
+    assert_eq!(count_sends(now, true), (8, true));
+    assert_eq!(count_sends(now, false), (64, true));
+    assert_eq!(count_sends(now + 100 * MILLISECOND, true), (928, false));
 }
 
 #[test]
