@@ -78,18 +78,23 @@ impl Budget {
     }
 
     /// Returns whether a long send to `target` with `charge` would delay one with `reserved`. It does not if
-    /// only the messages to other targets keep that one out.
+    /// that one fits only with fewer messages to other targets, or to its own that are not in `later_charges`.
     pub(super) fn would_delay<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
         &mut self,
         target: &Target,
         charge: Charge,
         reserved: Charge,
+        later_charges: impl Iterator<Item = Charge>,
         list_charges: impl FnOnce() -> Charges,
     ) -> bool {
         let (mut usage, mut total) = (self.get_usage(target, list_charges), self.total);
         let fits_alone = usage.has_room(&usage, &self.limits, reserved.length, false);
         if fits_alone && !self.has_capacity(usage, reserved) {
-            return false;
+            for later in later_charges {
+                usage.remove_message(later.length, later.is_reply);
+                total.remove_message(later.length, later.is_reply);
+            }
+            return usage.has_room(&total, &self.limits, reserved.length, false);
         }
         usage.add_message(charge.length, false);
         total.add_message(charge.length, false);
@@ -166,7 +171,7 @@ impl Budget {
         let Some(targets) = &mut self.targets else {
             return;
         };
-        if self.total == SendUsage::default() {
+        if is_far_below_peer_limits(self.total, &self.limits) {
             self.targets = None;
         } else if let Entry::Occupied(mut entry) = targets.entry(target.clone()) {
             entry
@@ -177,6 +182,15 @@ impl Budget {
             }
         }
     }
+}
+
+/// Returns whether the sends with `total` are so few that counting them by target again is far off, and cheap.
+fn is_far_below_peer_limits(total: SendUsage, limits: &Limits) -> bool {
+    let short_count = (limits.short_messages_per_peer / 2).min(limits.short_messages / 8);
+    [false, true].into_iter().all(|is_reply| {
+        total.get_amount(true, is_reply) == 0
+            && total.get_amount(false, is_reply) <= short_count << u8::from(is_reply)
+    })
 }
 
 fn add_target_charge(targets: &mut FxHashMap<Target, SendUsage>, target: &Target, charge: Charge) {

@@ -85,15 +85,25 @@ impl<State> SendTable<State> {
             .check_capacity(target, charge, || list_charges(&self.entries))
     }
 
-    /// See [`Budget::would_delay`].
+    /// Returns the serial number of the last send.
+    pub(crate) fn get_serial_number(&self) -> u32 {
+        self.serial_number
+    }
+
+    /// See [`Budget::would_delay`]. The later sends are those after `serial_number`.
     pub(crate) fn would_delay(
         &mut self,
         target: &Target,
         charge: Charge,
-        reserved: Charge,
+        (reserved, serial_number): (Charge, u32),
     ) -> bool {
-        self.budget
-            .would_delay(target, charge, reserved, || list_charges(&self.entries))
+        let is_later = |tag: u64| ((tag >> 32) as u32).wrapping_sub(serial_number) as i32 > 0;
+        let later_charges = (self.entries.iter())
+            .filter(|(_, entry)| is_later(entry.tag) && entry.target == *target)
+            .filter_map(|(_, entry)| entry.charge);
+        (self.budget).would_delay(target, charge, reserved, later_charges, || {
+            list_charges(&self.entries)
+        })
     }
 
     /// Returns whether a reply of any length to `request` would be accepted.

@@ -389,9 +389,7 @@ fn smaller_calls_do_not_starve_a_larger_one_that_waits_for_capacity() {
     }
 }
 
-/// See `journal/bugs/when-ready-starves-larger-message.md`.
 #[test]
-#[should_panic(expected = "the larger call still waits")]
 fn smaller_calls_do_not_starve_a_larger_one_while_another_peer_holds_capacity() {
     let (network, mut config) = (MemoryNetwork::new(), create_scaled_config());
     config.limits.long_bytes_per_peer = 2 * MAX_MESSAGE_BYTES;

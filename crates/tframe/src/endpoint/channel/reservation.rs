@@ -58,6 +58,8 @@ impl Drop for CapacityWaiter {
 struct Reservation {
     waiter_number: u64,
     charge: Charge,
+    /// That of the channel's last send before the reservation.
+    serial_number: u32,
     /// `Nanos::MAX` until the message fits.
     expires_at: Nanos,
 }
@@ -80,14 +82,19 @@ impl Reservations {
             && waiter_number.is_none_or(|number| reservation.waiter_number < number)
         {
             result?;
-            return (!slots.would_delay(target, charge, reservation.charge))
+            let reserved = (reservation.charge, reservation.serial_number);
+            return (!slots.would_delay(target, charge, reserved))
                 .then_some(())
                 .ok_or(SendError::Backpressure);
         }
         if let (Err(SendError::Backpressure), Some(waiter_number)) = (result, waiter_number) {
+            let previous =
+                (self.0.get(target)).filter(|entry| entry.waiter_number == waiter_number);
             let reservation = Reservation {
                 waiter_number,
                 charge,
+                serial_number: previous
+                    .map_or(slots.get_serial_number(), |entry| entry.serial_number),
                 expires_at: Nanos::MAX,
             };
             self.0.insert(target.clone(), reservation);
