@@ -25,6 +25,8 @@ use crate::sys::{self, AtomicU64, CACHE_LINE_BYTES, Mapping, fence};
 pub const MAX_ENTRY_BYTES: usize = 1536;
 
 const BUFFER_BYTES: u64 = sys::QUEUE_BUFFER_BYTES;
+const SMALL_BUFFER_BYTES: u64 = 64 << 10;
+const STAGING_BYTES: usize = 8 << 10;
 const WORD_BYTES: usize = size_of::<u64>();
 /// The words of different writers are two cache lines apart, because processors fetch pairs.
 const WRITE_POSITION_OFFSET: usize = 0;
@@ -55,11 +57,29 @@ pub enum Urgency {
 
 /// Returns the ends of a queue for the threads of this process.
 pub fn allocate_queue() -> io::Result<(Producer, Consumer)> {
-    let mapping = Arc::from(Mapping::map_anonymous(MEMORY_BYTES)?);
-    Ok((
-        Producer::new(QueueMemory(Arc::clone(&mapping))),
-        Consumer::new(QueueMemory(mapping)),
-    ))
+    allocate_masked_queue(u64::MAX)
+}
+
+/// Like [`allocate_queue`], for one of many queues whose consumers keep up.
+///
+/// Together they must not displace their threads' other data from the caches. The consumer's hardware prefetcher
+/// takes the lines beyond the last entry, so the producer stages each entry while it fetches those lines back.
+pub fn allocate_small_queue() -> io::Result<(Producer, Consumer)> {
+    let (mut producer, consumer) = allocate_masked_queue(SMALL_BUFFER_BYTES - 1)?;
+    producer.staging = vec![0; STAGING_BYTES].into();
+    let length = SMALL_BUFFER_BYTES as usize + MAX_ENTRY_BYTES;
+    let start = producer.memory.mapping.get_pointer(BUFFER_OFFSET, length);
+    // SAFETY: The bytes are inside the new mapping. Writing them takes the page faults ahead of the traffic.
+    unsafe { start.write_bytes(0, length) };
+    Ok((producer, consumer))
+}
+
+fn allocate_masked_queue(offset_mask: u64) -> io::Result<(Producer, Consumer)> {
+    let memory = QueueMemory {
+        mapping: Mapping::map_anonymous(MEMORY_BYTES)?.into(),
+        offset_mask,
+    };
+    Ok((Producer::new(memory.share_mapping()), Consumer::new(memory)))
 }
 
 /// One end's mapping of a queue. It cannot be cloned, because two producers would race:
@@ -68,7 +88,11 @@ pub fn allocate_queue() -> io::Result<(Producer, Consumer)> {
 /// fn require_clone<T: Clone>() {}
 /// require_clone::<tframe_io::queue::QueueMemory>();
 /// ```
-pub struct QueueMemory(Arc<Mapping>);
+pub struct QueueMemory {
+    mapping: Arc<Mapping>,
+    /// Selects the part of the buffer that the queue uses.
+    offset_mask: u64,
+}
 
 impl QueueMemory {
     /// Creates a sealed memory file that holds an empty queue.
@@ -100,13 +124,38 @@ impl QueueMemory {
                 format!("a queue's file must have {MEMORY_BYTES} bytes and F_SEAL_SHRINK"),
             ));
         }
-        Ok(Self(Mapping::map_shared(file, 0, MEMORY_BYTES)?.into()))
+        Ok(Self {
+            mapping: Mapping::map_shared(file, 0, MEMORY_BYTES)?.into(),
+            offset_mask: u64::MAX,
+        })
+    }
+
+    fn share_mapping(&self) -> Self {
+        Self {
+            mapping: Arc::clone(&self.mapping),
+            offset_mask: self.offset_mask,
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_write_position(&self) {
+        sys::prefetch_line(self.mapping.get_pointer(WRITE_POSITION_OFFSET, 0));
+    }
+
+    #[inline(always)]
+    fn get_capacity(&self) -> u64 {
+        (BUFFER_BYTES - 1).min(self.offset_mask) + 1
+    }
+
+    #[inline(always)]
+    fn get_entry_offset(&self, position: u64) -> usize {
+        BUFFER_OFFSET + ((position % BUFFER_BYTES) & self.offset_mask) as usize
     }
 
     /// `offset` must be a multiple of `WORD_BYTES`.
     #[inline(always)]
     fn get_word(&self, offset: usize) -> &AtomicU64 {
-        self.0.get_word(offset)
+        self.mapping.get_word(offset)
     }
 
     fn claim_end(&self, offset: usize) {
@@ -117,17 +166,12 @@ impl QueueMemory {
     /// Prefetches the lines between `*prefetched` and `end`, and advances `*prefetched`.
     #[inline(always)]
     fn prefetch_lines(&self, prefetched: &mut u64, end: u64, prefetch_line: impl Fn(*const u8)) {
-        let start = self.0.get_pointer(0, 0);
+        let start = self.mapping.get_pointer(0, 0);
         while *prefetched < end {
-            prefetch_line(start.wrapping_add(get_entry_offset(*prefetched)));
+            prefetch_line(start.wrapping_add(self.get_entry_offset(*prefetched)));
             *prefetched += CACHE_LINE_BYTES as u64;
         }
     }
-}
-
-#[inline(always)]
-fn get_entry_offset(position: u64) -> usize {
-    BUFFER_OFFSET + (position % BUFFER_BYTES) as usize
 }
 
 #[inline(always)]
@@ -137,7 +181,7 @@ fn get_entry_size(length: usize) -> u64 {
 
 /// An entry that is being written.
 pub struct EntryWriter<'a> {
-    /// Has `MAX_ENTRY_BYTES` of the mapping.
+    /// Has `MAX_ENTRY_BYTES` of the mapping or of the staging buffer.
     start: *mut u8,
     length: usize,
     memory: PhantomData<&'a QueueMemory>,
@@ -153,7 +197,7 @@ impl EntryWriter<'_> {
             self.length <= MAX_ENTRY_BYTES,
             "the entry exceeds MAX_ENTRY_BYTES"
         );
-        // SAFETY: The destination is inside the mapping, to which no reference exists.
+        // SAFETY: The destination is inside the mapping or the staging buffer, and no reference to it exists.
         unsafe {
             start
                 .add(length)
@@ -188,6 +232,10 @@ pub struct Producer {
     read_position: u64,
     is_blocked: bool,
     has_changed: bool,
+    /// Starts with the last `staged_bytes` before `position`, which the mapping lacks. It is empty for a
+    /// producer that writes in place.
+    staging: Box<[u8]>,
+    staged_bytes: usize,
 }
 
 impl Producer {
@@ -205,6 +253,8 @@ impl Producer {
             read_position: 0,
             is_blocked: false,
             has_changed: false,
+            staging: Box::default(),
+            staged_bytes: 0,
         }
     }
 
@@ -222,22 +272,27 @@ impl Producer {
     #[inline(always)]
     pub fn push_with(&mut self, write_entry: impl FnOnce(&mut EntryWriter<'_>)) -> bool {
         let end = self.position + get_entry_size(MAX_ENTRY_BYTES) + PREFETCH_BYTES;
-        self.has_changed = true;
-        self.is_blocked = end > self.read_position + BUFFER_BYTES
-            && end > self.read_consumer_position() + BUFFER_BYTES;
+        let is_first = !std::mem::replace(&mut self.has_changed, true);
+        let capacity = self.memory.get_capacity();
+        self.is_blocked =
+            end > self.read_position + capacity && end > self.read_consumer_position() + capacity;
         if self.is_blocked {
             return false;
+        }
+        if !self.staging.is_empty() {
+            self.stage_entry(is_first, write_entry);
+            return true;
         }
         self.memory.prefetch_lines(
             &mut self.prefetched_position,
             end,
             sys::prefetch_line_for_write,
         );
-        let offset = get_entry_offset(self.position);
+        let offset = self.memory.get_entry_offset(self.position);
         let mut entry = EntryWriter {
             start: self
                 .memory
-                .0
+                .mapping
                 .get_pointer(offset + WORD_BYTES, MAX_ENTRY_BYTES),
             length: 0,
             memory: PhantomData,
@@ -250,11 +305,79 @@ impl Producer {
         true
     }
 
+    #[inline(always)]
+    fn stage_entry(&mut self, is_first: bool, write_entry: impl FnOnce(&mut EntryWriter<'_>)) {
+        let (word, bytes) = self.staging[self.staged_bytes..].split_at_mut(WORD_BYTES);
+        let mut entry = EntryWriter {
+            start: bytes[..MAX_ENTRY_BYTES].as_mut_ptr(),
+            length: 0,
+            memory: PhantomData,
+        };
+        write_entry(&mut entry);
+        word.copy_from_slice(&(entry.length as u64).to_ne_bytes());
+        let (size, offset) = (
+            get_entry_size(entry.length),
+            self.memory.get_entry_offset(self.position),
+        );
+        self.prefetch_lines(size, is_first);
+        self.position += size;
+        self.staged_bytes += size as usize;
+        // The entries that follow one at the end of the buffer are not contiguous with it.
+        if self.memory.get_entry_offset(self.position) < offset
+            || self.staged_bytes + WORD_BYTES + MAX_ENTRY_BYTES > STAGING_BYTES
+        {
+            self.copy_staged_entries();
+        }
+    }
+
+    #[inline]
+    fn copy_staged_entries(&mut self) {
+        let entries = &self.staging[..std::mem::take(&mut self.staged_bytes)];
+        let offset = (self.memory).get_entry_offset(self.position - entries.len() as u64);
+        let start = self.memory.mapping.get_pointer(offset, entries.len());
+        // SAFETY: The destination is inside the mapping, and the consumer has released it.
+        unsafe { start.copy_from_nonoverlapping(entries.as_ptr(), entries.len()) };
+    }
+
+    /// Starts to take the cache lines from the consumer that the next entry, of about `length` bytes, and its
+    /// publication will write. That takes about 200 ns between chiplets.
+    #[inline(always)]
+    pub fn prefetch_entry(&mut self, length: usize) {
+        self.prefetch_lines(get_entry_size(length), true);
+    }
+
+    #[inline(always)]
+    fn prefetch_lines(&mut self, size: u64, includes_position: bool) {
+        let (prefetch_line, end) = (sys::prefetch_line_for_write, self.position + size);
+        if includes_position {
+            prefetch_line(self.memory.mapping.get_pointer(WRITE_POSITION_OFFSET, 0));
+        }
+        (self.memory).prefetch_lines(&mut self.prefetched_position, end, prefetch_line);
+    }
+
     /// Makes the pushed entries visible, and returns whether the consumer must be woken.
     #[inline(always)]
     pub fn publish_entries(&mut self, urgency: Urgency) -> bool {
+        if !self.store_position() {
+            return false;
+        }
+        // With the fence in `begin_wait`, the consumer sees the entries or this sees its flag.
+        fence(Ordering::SeqCst);
+        let threshold = self.memory.get_word(WAKE_THRESHOLD_OFFSET);
+        (1..=urgency as u64).contains(&threshold.load(Ordering::Relaxed))
+            && threshold.swap(0, Ordering::Relaxed) != 0
+    }
+
+    /// Makes the pushed entries visible to a consumer that never calls `begin_wait`, without waiting for a
+    /// cache miss. Returns whether there has been a push.
+    #[inline(always)]
+    pub fn store_position(&mut self) -> bool {
         if !std::mem::take(&mut self.has_changed) {
             return false;
+        }
+        if self.staged_bytes > 0 {
+            self.copy_staged_entries();
+            self.prefetched_position = self.position - self.position % CACHE_LINE_BYTES as u64;
         }
         self.memory
             .get_word(IS_BLOCKED_OFFSET)
@@ -262,11 +385,7 @@ impl Producer {
         self.memory
             .get_word(WRITE_POSITION_OFFSET)
             .store(self.position, Ordering::Release);
-        // With the fence in `begin_wait`, the consumer sees the entries or this sees its flag.
-        fence(Ordering::SeqCst);
-        let threshold = self.memory.get_word(WAKE_THRESHOLD_OFFSET);
-        (1..=urgency as u64).contains(&threshold.load(Ordering::Relaxed))
-            && threshold.swap(0, Ordering::Relaxed) != 0
+        true
     }
 
     /// Returns how many bytes have been pushed.
@@ -303,6 +422,12 @@ impl Watcher {
     #[inline(always)]
     pub fn has_entries(&self) -> bool {
         !self.load_positions().is_empty()
+    }
+
+    /// Starts to load what `has_entries` reads.
+    #[inline(always)]
+    pub fn prefetch_position(&self) {
+        self.0.prefetch_write_position();
     }
 
     /// Starts to load the first unreleased entries into the calling core's cache.
@@ -359,7 +484,13 @@ impl Consumer {
 
     /// Returns a view of the queue for threads that share this end under a lock.
     pub fn create_watcher(&self) -> Watcher {
-        Watcher(QueueMemory(Arc::clone(&self.memory.0)))
+        Watcher(self.memory.share_mapping())
+    }
+
+    /// Starts to load what `poll_entries` reads.
+    #[inline(always)]
+    pub fn prefetch_position(&self) {
+        self.memory.prefetch_write_position();
     }
 
     /// Makes the published entries available to [`pop`](Self::pop), and returns whether there are any.
@@ -378,6 +509,14 @@ impl Consumer {
         self.write_position != self.position
     }
 
+    /// Starts to load the next available entries.
+    #[inline(always)]
+    pub fn prefetch_entries(&mut self) {
+        let available_bytes = self.write_position.wrapping_sub(self.position);
+        let end = self.position + available_bytes.min(PREFETCH_BYTES);
+        (self.memory).prefetch_lines(&mut self.prefetched_position, end, sys::prefetch_line);
+    }
+
     /// Returns a copy of the next available entry.
     #[inline(always)]
     pub fn pop(&mut self) -> Result<Option<&[u8]>, CorruptQueue> {
@@ -385,19 +524,14 @@ impl Consumer {
         if available_bytes == 0 {
             return Ok(None);
         }
-        let prefetch_end = self.position + available_bytes.min(PREFETCH_BYTES);
-        self.memory.prefetch_lines(
-            &mut self.prefetched_position,
-            prefetch_end,
-            sys::prefetch_line,
-        );
-        let offset = get_entry_offset(self.position);
+        self.prefetch_entries();
+        let offset = self.memory.get_entry_offset(self.position);
         let length = self.memory.get_word(offset).load(Ordering::Relaxed) as usize;
         let entry = self.entry.get_mut(..length).ok_or(CorruptQueue)?;
         if !(get_entry_size(length)..=BUFFER_BYTES).contains(&available_bytes) {
             return Err(CorruptQueue);
         }
-        let source = self.memory.0.get_pointer(offset + WORD_BYTES, length);
+        let source = self.memory.mapping.get_pointer(offset + WORD_BYTES, length);
         // SAFETY: Both have `length` bytes, and `entry` is outside the mapping. If another process
         // writes meanwhile, the copy holds arbitrary bytes, and only the copy is used.
         unsafe { source.copy_to_nonoverlapping(entry.as_mut_ptr(), length) };
@@ -485,6 +619,30 @@ mod tests {
             }
             consumer.release_entries();
         }
+    }
+
+    #[test]
+    fn small_queue_keeps_its_entries_in_batches_of_any_length() {
+        let create_entry = |index: usize| vec![index as u8; index * 7 % (MAX_ENTRY_BYTES + 1)];
+        let (mut producer, mut consumer) = allocate_small_queue().unwrap();
+        let (mut pushed_count, mut popped_count, mut was_full) = (0, 0, false);
+        for batch_length in (0..200).cycle().take(1000) {
+            for _ in 0..batch_length {
+                let is_pushed = producer.push([&create_entry(pushed_count), &[]]);
+                pushed_count += usize::from(is_pushed);
+                was_full |= !is_pushed;
+            }
+            assert!(!consumer.poll_entries());
+            producer.store_position();
+            consumer.poll_entries();
+            while let Some(entry) = consumer.pop().unwrap() {
+                assert_eq!(entry, create_entry(popped_count));
+                popped_count += 1;
+            }
+            consumer.release_entries();
+            assert_eq!(popped_count, pushed_count);
+        }
+        assert!(was_full);
     }
 
     #[test]

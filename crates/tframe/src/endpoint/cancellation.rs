@@ -1,20 +1,19 @@
 //! Tells a server which requests their callers no longer wait for.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::task::{Context, Poll, Waker};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
 
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
-use slab::Slab;
-use smallvec::SmallVec;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use tframe_proto::{MessageId, MessageKey, Nanos};
 
 use super::channel::Channel;
+use super::watchers::{WatcherId, Watchers};
 use crate::interface::Command;
 use crate::read_clock;
 
@@ -24,8 +23,8 @@ const REMEMBERED_COUNT: usize = 65_536;
 const SEARCH_LENGTH: usize = 2;
 /// A longer pool drops free entries, which would otherwise all pass through the cache after a burst.
 const MAX_IDLE_POOL_LENGTH: usize = 512;
-/// Deadlines are rounded up to this, which bounds the rate of scans.
-const RESOLUTION_NS: Nanos = 1_000_000;
+/// The words of the filter, which has at least eight bits for each recent cancellation.
+const FILTER_LENGTH: usize = REMEMBERED_COUNT / 8;
 
 /// The state of a request that its `Received` has.
 pub(super) struct Registration {
@@ -65,7 +64,7 @@ impl Drop for Registration {
 struct RegisteredRequest {
     id: MessageId,
     is_answered: AtomicBool,
-    /// As of the last eviction. Accessed under the lock of the `State`.
+    /// As of the last eviction.
     is_cancelled: AtomicBool,
 }
 
@@ -119,51 +118,39 @@ fn is_in_use(entry: &Arc<RegisteredRequest>) -> bool {
     Arc::strong_count(entry) > 1
 }
 
-struct Watcher {
-    request: Option<Arc<RegisteredRequest>>,
-    deadline: Nanos,
-    waker: Option<Waker>,
-}
-
+/// The recent cancellations. Their requests may still be on their way to a channel.
 #[derive(Default)]
-struct State {
-    /// The recent cancellations. Their requests may still be on their way to a channel.
-    cancelled: FxHashSet<MessageKey>,
+struct RecentCancellations {
+    keys: FxHashSet<MessageKey>,
     order: VecDeque<MessageKey>,
-    watchers: Slab<Watcher>,
-    /// The indices of the watchers of each request.
-    watcher_indices: FxHashMap<MessageKey, SmallVec<[usize; 2]>>,
-    is_closed: bool,
 }
 
-impl State {
-    fn is_cancelled(&self, request: &RegisteredRequest) -> bool {
-        request.is_cancelled.load(Ordering::Relaxed)
-            || self.cancelled.contains(&request.id.get_key())
-    }
-
-    fn has_ended(&self, now: Nanos, request: Option<&RegisteredRequest>, deadline: Nanos) -> bool {
-        self.is_closed
-            || now >= deadline
-            || request.is_some_and(|request| self.is_cancelled(request))
-    }
+/// Returns the word and the bit of `key` in [`Cancellations::filter`].
+#[inline]
+fn find_filter_bit(key: MessageKey) -> (usize, u64) {
+    let hash = FxBuildHasher.hash_one(key) as usize;
+    (hash / 64 % FILTER_LENGTH, 1 << (hash % 64))
 }
 
 #[repr(align(128))]
 pub(super) struct Cancellations {
-    state: Mutex<State>,
+    recent: Mutex<RecentCancellations>,
+    /// Has the bit of each recent cancellation, so that most checks take no lock. Written under that lock.
+    filter: OnceLock<Box<[AtomicU64]>>,
     /// By channel index. No other lock is taken while one of these is held.
     registrations: Box<[CachePadded<Mutex<RequestPool>>]>,
-    /// When the thread of engine 0 must call `wake_expired_watchers`. Written under the lock.
-    next_deadline: AtomicU64,
+    pub(super) watchers: Watchers,
+    is_closed: AtomicBool,
 }
 
 impl Cancellations {
     pub(super) fn new(channel_count: usize) -> Self {
         Self {
-            state: Mutex::default(),
+            recent: Mutex::default(),
+            filter: OnceLock::new(),
             registrations: (0..channel_count).map(|_| Default::default()).collect(),
-            next_deadline: AtomicU64::new(Nanos::MAX),
+            watchers: Watchers::new(),
+            is_closed: AtomicBool::new(false),
         }
     }
 
@@ -191,76 +178,64 @@ impl Cancellations {
     }
 
     #[cold]
-    fn evict_cancellations(&self, state: &mut State) {
+    fn evict_cancellations(&self, recent: &mut RecentCancellations, filter: &[AtomicU64]) {
         for entries in &self.registrations {
             for request in entries.lock().list_requests() {
-                (request.is_cancelled).store(state.is_cancelled(request), Ordering::Relaxed);
+                if recent.keys.contains(&request.id.get_key()) {
+                    request.is_cancelled.store(true, Ordering::Relaxed);
+                }
             }
         }
-        for key in state.order.drain(..REMEMBERED_COUNT / 2) {
-            state.cancelled.remove(&key);
+        for key in recent.order.drain(..REMEMBERED_COUNT / 2) {
+            recent.keys.remove(&key);
+        }
+        let mut words = vec![0; FILTER_LENGTH];
+        for (index, bit) in recent.keys.iter().copied().map(find_filter_bit) {
+            words[index] |= bit;
+        }
+        for (word, bits) in filter.iter().zip(words) {
+            word.store(bits, Ordering::Release);
         }
     }
 
-    pub(super) fn get_next_deadline(&self) -> Nanos {
-        self.next_deadline.load(Ordering::Acquire)
+    fn is_cancelled(&self, request: &RegisteredRequest) -> bool {
+        let key = request.id.get_key();
+        let is_recent = self.filter.get().is_some_and(|filter| {
+            let (index, bit) = find_filter_bit(key);
+            filter[index].load(Ordering::Acquire) & bit != 0
+                && self.recent.lock().keys.contains(&key)
+        });
+        // An eviction sets this first, so it is read last.
+        is_recent || request.is_cancelled.load(Ordering::Relaxed)
     }
 
     pub(super) fn has_ended(&self, registration: Option<&Registration>, deadline: Nanos) -> bool {
-        let request = registration.map(|registration| &*registration.request);
-        self.state.lock().has_ended(read_clock(), request, deadline)
+        self.is_closed.load(Ordering::Acquire)
+            || read_clock() >= deadline
+            || registration.is_some_and(|registration| self.is_cancelled(&registration.request))
     }
 
     pub(super) fn close(&self) {
-        self.state.lock().is_closed = true;
-        self.wake_expired_watchers();
+        self.is_closed.store(true, Ordering::Release);
+        self.watchers.wake_expired(Nanos::MAX);
     }
 
     /// Records `requests` as cancelled, and wakes their watchers.
     pub(super) fn cancel_requests(&self, requests: &[MessageId]) {
-        let mut state = self.state.lock();
-        let mut wakers = Vec::new();
-        for request in requests {
-            if state.order.len() == REMEMBERED_COUNT {
-                self.evict_cancellations(&mut state);
+        let mut recent = self.recent.lock();
+        let filter =
+            (self.filter).get_or_init(|| (0..FILTER_LENGTH).map(|_| AtomicU64::new(0)).collect());
+        for key in requests.iter().map(|request| request.get_key()) {
+            if recent.order.len() == REMEMBERED_COUNT {
+                self.evict_cancellations(&mut recent, filter);
             }
-            state.cancelled.insert(request.get_key());
-            state.order.push_back(request.get_key());
-            let State {
-                watchers,
-                watcher_indices,
-                ..
-            } = &mut *state;
-            for &index in watcher_indices
-                .get(&request.get_key())
-                .into_iter()
-                .flatten()
-            {
-                wakers.extend(watchers[index].waker.take());
-            }
+            recent.keys.insert(key);
+            recent.order.push_back(key);
+            let (index, bit) = find_filter_bit(key);
+            filter[index].fetch_or(bit, Ordering::Release);
         }
-        drop(state);
-        wakers.into_iter().for_each(Waker::wake);
-    }
-
-    /// Wakes the watchers whose deadline has passed, or all of them after the close.
-    pub(super) fn wake_expired_watchers(&self) {
-        let mut state = self.state.lock();
-        let now = read_clock();
-        let mut watchers = std::mem::take(&mut state.watchers);
-        let mut wakers = Vec::new();
-        let mut next_deadline = Nanos::MAX;
-        for (_, watcher) in &mut watchers {
-            if state.has_ended(now, watcher.request.as_deref(), watcher.deadline) {
-                wakers.extend(watcher.waker.take());
-            } else {
-                next_deadline = next_deadline.min(round_deadline(watcher.deadline));
-            }
-        }
-        state.watchers = watchers;
-        self.next_deadline.store(next_deadline, Ordering::Release);
-        drop(state);
-        wakers.into_iter().for_each(Waker::wake);
+        drop(recent);
+        self.watchers.wake_cancelled(requests);
     }
 
     /// Returns a future that completes at `deadline`, or when the request is cancelled. `timer_channel` is engine 0's.
@@ -273,25 +248,19 @@ impl Cancellations {
         Watch {
             cancellations: self,
             timer_channel,
-            request: registration.map(|registration| registration.request.clone()),
+            registration: registration.map(Registration::clone_passive),
             deadline,
-            index: None,
+            id: None,
         }
     }
-}
-
-fn round_deadline(deadline: Nanos) -> Nanos {
-    deadline
-        .checked_next_multiple_of(RESOLUTION_NS)
-        .unwrap_or(Nanos::MAX)
 }
 
 pub(super) struct Watch<'a> {
     cancellations: &'a Cancellations,
     timer_channel: &'a Channel,
-    request: Option<Arc<RegisteredRequest>>,
+    registration: Option<Registration>,
     deadline: Nanos,
-    index: Option<usize>,
+    id: Option<WatcherId>,
 }
 
 impl Future for Watch<'_> {
@@ -300,60 +269,30 @@ impl Future for Watch<'_> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
         let Self {
             cancellations,
-            ref request,
+            timer_channel,
+            ref registration,
             deadline,
-            ref mut index,
-            ..
+            ref mut id,
         } = *self;
-        let mut state = cancellations.state.lock();
-        if state.has_ended(read_clock(), request.as_deref(), deadline) {
-            return Poll::Ready(());
-        }
-        let index = *index.get_or_insert_with(|| {
-            let index = state.watchers.insert(Watcher {
-                request: request.clone(),
-                deadline,
-                waker: None,
-            });
-            if let Some(request) = request {
-                state
-                    .watcher_indices
-                    .entry(request.id.get_key())
-                    .or_default()
-                    .push(index);
-            }
-            index
-        });
-        let _previous = state.watchers[index].waker.replace(context.waker().clone());
-        let rounded = round_deadline(deadline);
-        let is_earliest = rounded
-            < cancellations
-                .next_deadline
-                .fetch_min(rounded, Ordering::AcqRel);
-        drop(state);
+        let key = (registration.as_ref()).map(|registration| registration.request.id.get_key());
+        // The check follows the registration, so an event between them is not lost.
+        let is_earliest =
+            (cancellations.watchers).register_waker(id, key, deadline, context.waker());
+        // Other watchers rely on the new deadline, also if this one has ended.
         if is_earliest {
-            self.timer_channel.wake_worker();
+            timer_channel.wake_worker();
         }
-        Poll::Pending
+        match cancellations.has_ended(registration.as_ref(), deadline) {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        }
     }
 }
 
 impl Drop for Watch<'_> {
     fn drop(&mut self) {
-        if let Some(index) = self.index {
-            let mut state = self.cancellations.state.lock();
-            if let Some(request) = &self.request
-                && let Entry::Occupied(mut entry) =
-                    state.watcher_indices.entry(request.id.get_key())
-            {
-                entry.get_mut().retain(|other| *other != index);
-                if entry.get().is_empty() {
-                    entry.remove();
-                }
-            }
-            // The waker is dropped after the lock has been released.
-            let _watcher = state.watchers.remove(index);
-            drop(state);
+        if let Some(id) = self.id {
+            self.cancellations.watchers.remove_watcher(id);
         }
     }
 }

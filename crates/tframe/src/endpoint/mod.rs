@@ -9,9 +9,11 @@ mod pacer;
 mod receivers;
 mod runner;
 mod service;
+mod shard_polling;
 mod sharding;
 mod shared;
 mod slots;
+mod watchers;
 mod worker;
 mod yielding;
 
@@ -188,7 +190,7 @@ impl Endpoint {
         (shared.notifications.cancellations).watch(&shared.channels[0], None, deadline)
     }
 
-    fn get_shared(&self) -> &Shared {
+    fn get_shared(&self) -> &Arc<Shared> {
         &self.threads.shared
     }
 
@@ -420,14 +422,13 @@ impl Endpoint {
         timeout_ns: Nanos,
     ) -> Result<Ticket, SendError> {
         if let Some(shard) = channel.find_shard(payload.as_slice().len()) {
+            shard.prefetch_submission(payload.as_slice().len());
             let now = read_clock();
             let deadline = operation.compute_deadline(now, timeout_ns);
-            if let Some(tag) =
-                shard.try_submit(operation, &target, payload, deadline, self.is_fail_fast)
-            {
-                let ticket = Ticket::new(shard.clone(), tag);
-                self.get_shared().poll_thread_shard(now);
-                return Ok(ticket);
+            let submit =
+                || shard.try_submit(operation, &target, payload, deadline, self.is_fail_fast);
+            if let Some(tag) = self.get_shared().poll_around(now, submit) {
+                return Ok(Ticket::new(shard.clone(), tag));
             }
         }
         let result = channel.submit(
@@ -518,6 +519,9 @@ impl Endpoint {
             }
             if !std::mem::replace(&mut is_waiting, true) {
                 (shared.channels.iter()).for_each(|channel| channel.begin_wait(true));
+            }
+            if let Some(shard_index) = shard_index {
+                shared.begin_shard_wait(shard_index);
             }
             let listener = shared.notifications.receivers.create_listener(shard_index);
             match shared.pop_message(shard_index, is_confirmed) {

@@ -15,6 +15,8 @@ pub(super) struct Runner {
     pub(super) adapter: Adapter,
     /// Empty unless the engine has shards in use.
     pub(super) shard_commands: Vec<Receiver<Command>>,
+    /// Whether commands have found a queue full since this was last cleared.
+    pub(super) has_blocked_producer: bool,
 }
 
 impl Runner {
@@ -23,7 +25,13 @@ impl Runner {
             poller,
             adapter,
             shard_commands: Vec::new(),
+            has_blocked_producer: false,
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn is_embedded(&self) -> bool {
+        matches!(self.poller.0, PollerKind::Embedded(_))
     }
 
     #[inline(always)]
@@ -99,11 +107,22 @@ impl Runner {
     /// queue is polled first and read last, and no queue is polled again before all have been read.
     #[inline]
     pub(super) fn apply_queued_commands(&mut self) -> usize {
-        if !(self.list_command_queues()).any(|queue| queue.has_available_entries())
-            && !(self.list_command_queues()).fold(false, |any, queue| any | queue.poll_entries())
-        {
-            return 0;
+        if !(self.list_command_queues()).any(|queue| queue.has_available_entries()) {
+            // The flag shares a cache line with the position, which a later load could find invalid again.
+            let (has_entries, is_blocked) =
+                (self.list_command_queues()).fold((false, false), |any, queue| {
+                    (
+                        any.0 | queue.poll_entries(),
+                        any.1 | queue.is_producer_blocked(),
+                    )
+                });
+            self.has_blocked_producer |= is_blocked;
+            if !has_entries {
+                return 0;
+            }
         }
+        self.list_command_queues()
+            .for_each(Consumer::prefetch_entries);
         let Adapter { commands, reporter } = &mut self.adapter;
         let now = crate::read_clock();
         let driver = self.poller.0.get_driver();

@@ -3,29 +3,25 @@
 use std::hash::BuildHasher;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 use std::task::Waker;
 
 use crossbeam_utils::CachePadded;
 use event_listener::Event;
 use rustc_hash::FxBuildHasher;
-use smallvec::SmallVec;
 use tframe_proto::{Nanos, PeerEvent, PeerId, PeerIdentity};
 
 use super::Received;
 use super::cancellation::Cancellations;
 use super::channel::{CHANNELS_PER_ENGINE, Channel, UnreadReplies, get_thread_shard};
 use super::receivers::Receivers;
+use super::shard_polling::ShardPolling;
 use crate::interface::{Adapter, Command, SHARD_COUNT, Target, create_queue};
 use crate::{Monitor, Poller};
 
 const OWNER_TABLE_LENGTH: usize = 1 << 16;
 const REFUSAL_BATCH_LENGTH: usize = 4096;
 const PEER_CHANGE_CAPACITY: usize = 4096;
-/// A thread that keeps submitting reads the completions of its shard at this interval.
-const POLL_INTERVAL_NS: Nanos = 4_000;
-/// A receiver claims another thread's shard only if that has been polled so recently.
-const RECENT_POLL_NS: Nanos = 1_000_000;
 
 /// A change in a peer's state.
 #[derive(Clone, Debug)]
@@ -72,21 +68,15 @@ impl Notifications {
     }
 }
 
-/// What the shards with one index have in common across the engines.
-#[derive(Default)]
-struct ShardCursor {
-    poll_time: AtomicU64,
-    /// The engine that the next dequeue tries first.
-    next_engine: AtomicUsize,
-}
-
 pub(super) struct Shared {
     /// The primary channel of each engine.
     pub(super) channels: Vec<Arc<Channel>>,
     pub(super) notifications: Arc<Notifications>,
     /// The channel that the next dequeue tries first.
     next_channel: CachePadded<AtomicUsize>,
-    shard_cursors: [CachePadded<ShardCursor>; SHARD_COUNT],
+    /// The same for the shards with each index.
+    next_shards: [CachePadded<AtomicUsize>; SHARD_COUNT],
+    pub(super) shard_pollings: [ShardPolling; SHARD_COUNT],
     open_engine_count: AtomicUsize,
     pub(super) monitor: Monitor,
     /// The end of the start-up silence.
@@ -133,7 +123,8 @@ impl Shared {
             channels,
             notifications,
             next_channel: CachePadded::default(),
-            shard_cursors: Default::default(),
+            next_shards: Default::default(),
+            shard_pollings: Default::default(),
             open_engine_count: pollers.len().into(),
             monitor: pollers[0].get_monitor(),
             ready_time: pollers[0].get_ready_time(),
@@ -168,39 +159,12 @@ impl Shared {
         (self.channels.iter()).flat_map(|channel| channel.list_shards().iter().chain([channel]))
     }
 
-    /// Reads the completions of the calling thread's shard, unless it has just done so.
-    #[inline]
-    pub(super) fn poll_thread_shard(&self, now: Nanos) {
-        let shard_index = get_thread_shard();
-        let poll_time = &self.shard_cursors[shard_index].poll_time;
-        if now >= poll_time.load(Ordering::Relaxed) + POLL_INTERVAL_NS {
-            poll_time.store(now, Ordering::Relaxed);
-            self.read_completions(shard_index);
-        }
-    }
-
-    /// Returns whether any engine had completions for the shard with `shard_index`.
-    #[inline]
-    fn read_completions(&self, shard_index: usize) -> bool {
-        // The cache misses of these loads overlap, unless a read lies between them.
-        let ready_shards: SmallVec<[_; 16]> = (self.channels.iter())
-            .filter_map(|channel| channel.list_shards().get(shard_index))
-            .filter(|shard| shard.has_completions())
-            .collect();
-        (ready_shards.iter()).for_each(|shard| shard.prefetch_completions());
-        (ready_shards.iter()).for_each(|shard| shard.try_read_completions(usize::MAX));
-        !ready_shards.is_empty()
-    }
-
     /// Returns the shard from which the task of `waker` receives, if any engine has shards.
     #[inline]
     pub(super) fn select_receiving_shard(&self, waker: &Waker) -> Option<usize> {
         self.notifications.has_shards().then(|| {
             let own_index = get_thread_shard();
-            let is_polled = |index: &usize| {
-                let poll_time = &self.shard_cursors[*index].poll_time;
-                crate::read_clock() < poll_time.load(Ordering::Relaxed) + RECENT_POLL_NS
-            };
+            let is_polled = |index: &usize| self.shard_pollings[*index].is_recently_polled();
             let candidates = std::iter::once(own_index).chain((0..SHARD_COUNT).filter(is_polled));
             (self.notifications.receivers.claim_shard(waker, candidates)).unwrap_or(own_index)
         })
@@ -225,12 +189,15 @@ impl Shared {
         }
         let shard_index = shard_index?;
         let pop_from_shards = || {
-            self.pop_in_rotation(&self.shard_cursors[shard_index].next_engine, |channel| {
+            self.pop_in_rotation(&self.next_shards[shard_index], |channel| {
                 let shard = channel.list_shards().get(shard_index)?;
                 channel.accepts_any_reply().then(|| pop_from(shard))?
             })
         };
-        pop_from_shards().or_else(|| self.read_completions(shard_index).then(pop_from_shards)?)
+        pop_from_shards().or_else(|| {
+            let is_polled = self.shard_pollings[shard_index].is_polled();
+            (!is_polled && self.read_completions(shard_index)).then(pop_from_shards)?
+        })
     }
 
     /// Calls `pop_from` with the primary channels from `cursor` on, until it returns a message.

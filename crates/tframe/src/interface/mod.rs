@@ -13,7 +13,9 @@ mod shards;
 mod window;
 
 pub(crate) use self::adapter::{Adapter, Reporter};
-pub(crate) use self::queue::{Body, Content, Receiver, Sender, create_queue, read_record};
+pub(crate) use self::queue::{
+    Body, Content, Receiver, Sender, create_queue, create_small_queue, read_record,
+};
 pub(crate) use self::records::{
     Command, Completion, MAX_NAME_BYTES, MessageHeader, Notice, Operation, Target, read_address,
     write_address,

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tframe_io::queue::{Consumer, CorruptQueue, EntryWriter, Producer, Urgency, allocate_queue};
+use tframe_io::queue::{
+    Consumer, CorruptQueue, EntryWriter, Producer, Urgency, allocate_queue, allocate_small_queue,
+};
 use tframe_proto::{Arena, Payload, SHORT_MESSAGE_BYTES};
 
 /// What a record states in place of a long payload's length if its payload follows it.
@@ -58,10 +60,18 @@ impl Body<'_> {
 
 /// Returns the ends of a queue between two threads.
 pub(crate) fn create_queue<T>() -> io::Result<(Sender<T>, Receiver<T>)> {
-    let (producer, consumer) = allocate_queue()?;
+    allocate_queue().map(connect_ends)
+}
+
+/// The same for a queue of a shard.
+pub(crate) fn create_small_queue<T>() -> io::Result<(Sender<T>, Receiver<T>)> {
+    allocate_small_queue().map(connect_ends)
+}
+
+fn connect_ends<T>((producer, consumer): (Producer, Consumer)) -> (Sender<T>, Receiver<T>) {
     let (sender, mut receiver) = (Sender::new(producer), Receiver::new(consumer));
     receiver.buffers = sender.buffers.clone();
-    Ok((sender, receiver))
+    (sender, receiver)
 }
 
 /// The writing end, which never waits or refuses. The send and receive limits bound what it holds.
@@ -141,6 +151,25 @@ impl<T: BorshSerialize> Sender<T> {
     /// Publishes as many records as fit, and returns whether the receiver must be woken.
     #[inline(always)]
     pub(crate) fn flush(&mut self, urgency: Urgency) -> bool {
+        self.move_overflow();
+        self.queue.publish_entries(urgency)
+    }
+
+    /// Like [`flush`](Self::flush), for a receiver that never sleeps on the queue.
+    #[inline(always)]
+    pub(crate) fn flush_without_wake(&mut self) {
+        self.move_overflow();
+        self.queue.store_position();
+    }
+
+    /// See [`Producer::prefetch_entry`].
+    #[inline(always)]
+    pub(crate) fn prefetch_record(&mut self, payload_length: usize) {
+        self.queue.prefetch_entry(size_of::<T>() + payload_length);
+    }
+
+    #[inline(always)]
+    fn move_overflow(&mut self) {
         while self
             .overflow
             .pop_front_if(|entry| self.queue.push([entry, &[]]))
@@ -150,7 +179,6 @@ impl<T: BorshSerialize> Sender<T> {
                 self.overflow.shrink_to_fit();
             }
         }
-        self.queue.publish_entries(urgency)
     }
 
     /// Returns whether the receiver has read every record.

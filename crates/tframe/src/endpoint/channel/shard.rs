@@ -16,7 +16,8 @@ use tframe_proto::{Limits, Nanos, Payload, SHORT_MESSAGE_BYTES};
 use super::{Channel, Phase, State};
 use crate::endpoint::Received;
 use crate::interface::{
-    Command, Operation, Receiver, SHARD_COUNT, ShardQueue, Target, compute_tag_prefix, create_queue,
+    Command, Operation, Receiver, SHARD_COUNT, ShardQueue, Target, compute_tag_prefix,
+    create_small_queue,
 };
 use crate::sends::Charge;
 
@@ -143,8 +144,8 @@ impl Channel {
     ) -> io::Result<(Vec<Receiver<Command>>, Vec<ShardQueue>)> {
         let (mut channels, mut ends) = (Vec::new(), (Vec::new(), Vec::new()));
         for index in 0..SHARD_COUNT {
-            let (command_sender, command_receiver) = create_queue()?;
-            let (completion_sender, completion_receiver) = create_queue()?;
+            let (command_sender, command_receiver) = create_small_queue()?;
+            let (completion_sender, completion_receiver) = create_small_queue()?;
             let role = ShardRole {
                 index,
                 primary: Arc::downgrade(self),
@@ -239,6 +240,12 @@ impl Channel {
         self.shard_role.is_some()
     }
 
+    /// Precedes `try_submit`, by as much other work as possible.
+    #[inline(always)]
+    pub(in crate::endpoint) fn prefetch_submission(&self, length: usize) {
+        self.state.lock().commands.prefetch_record(length);
+    }
+
     /// Accepts a short message and returns its tag, or `None` if the primary channel must decide.
     #[inline]
     pub(in crate::endpoint) fn try_submit(
@@ -266,6 +273,13 @@ impl Channel {
     #[inline(always)]
     pub(in crate::endpoint) fn has_completions(&self) -> bool {
         (self.shard_role.as_ref()).is_some_and(|role| role.completions.has_entries())
+    }
+
+    #[inline(always)]
+    pub(in crate::endpoint) fn prefetch_completion_position(&self) {
+        if let Some(role) = &self.shard_role {
+            role.completions.prefetch_position();
+        }
     }
 
     #[inline(always)]

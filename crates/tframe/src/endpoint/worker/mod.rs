@@ -60,7 +60,7 @@ impl Worker {
         Self {
             lending: (!config.busy_poll && config.cores.is_empty()).then(LendingSchedule::default),
             has_spare_cpu: std::thread::available_parallelism().is_ok_and(|count| count.get() > 1),
-            sharding: Sharding::new(shared.channels[index].clone()),
+            sharding: Sharding::new(shared.channels[index].clone(), shared.clone()),
             runner: Some(runner.into()),
             index,
             channel: shared.channels[index].clone(),
@@ -78,6 +78,10 @@ impl Worker {
     }
 
     pub(super) fn run(mut self) {
+        // The engine of a dedicated core must not take those page faults when its load begins.
+        if self.lending.is_none() && get_runner(&mut self.runner).is_embedded() {
+            self.sharding.create_shards();
+        }
         while let runner = get_runner(&mut self.runner)
             && !runner.poller.is_closed()
         {
@@ -115,6 +119,7 @@ impl Worker {
         }
         publish_completions(&mut runner.adapter, &self.channel);
         if runner.has_shards() {
+            (runner.list_command_queues()).for_each(|queue| queue.prefetch_position());
             self.sharding.serve_shards(now, runner);
         }
         if now < self.apply_time + MAX_INPUT_PRIORITY_NS && runner.poll_send_excess() {
@@ -123,11 +128,12 @@ impl Worker {
         self.apply_time = now;
         let command_count = runner.apply_queued_commands();
         // An engine with shards is not lent, and a loan is better for as long as its borrower keeps up.
-        let may_open_shards = matches!(runner.poller.0, PollerKind::Embedded(_))
+        let may_open_shards = runner.is_embedded()
             && (self.lending.as_ref()).is_none_or(LendingSchedule::has_failed_repeatedly);
         (self.sharding).update_phase(now, runner, command_count, may_open_shards);
-        if runner.adapter.commands.queue.is_producer_blocked() {
-            self.channel.update_queues();
+        if std::mem::take(&mut runner.has_blocked_producer) {
+            (self.channel.list_shards().iter().chain([&self.channel]))
+                .for_each(|channel| channel.update_queues());
         }
         let backlog = runner.adapter.reporter.measure_backlog();
         self.exchange_at = now + self.pacer.compute_interval(now, command_count, backlog);
@@ -242,9 +248,14 @@ impl Worker {
             .min(self.get_memory_release_time())
             .min(self.channel.get_reservation_deadline())
             .min(self.get_renewal_time());
+        deadline.min(self.get_watcher_deadline())
+    }
+
+    /// Only engine 0 scans the watchers, because it could sleep through a deadline that another's scan sets.
+    fn get_watcher_deadline(&self) -> Nanos {
         match self.index {
-            0 => deadline.min(self.shared.notifications.cancellations.get_next_deadline()),
-            _ => deadline,
+            0 => (self.shared.notifications.cancellations.watchers).get_next_deadline(),
+            _ => Nanos::MAX,
         }
     }
 
@@ -268,9 +279,8 @@ impl Worker {
             (self.channel.list_shards().iter().chain([&self.channel]))
                 .for_each(|channel| channel.release_idle_memory());
         }
-        let cancellations = &self.shared.notifications.cancellations;
-        if now >= cancellations.get_next_deadline() {
-            cancellations.wake_expired_watchers();
+        if now >= self.get_watcher_deadline() {
+            (self.shared.notifications.cancellations.watchers).wake_expired(now);
         }
     }
 }
