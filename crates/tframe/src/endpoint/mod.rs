@@ -190,7 +190,7 @@ impl Endpoint {
         (shared.notifications.cancellations).watch(&shared.channels[0], None, deadline)
     }
 
-    fn get_shared(&self) -> &Arc<Shared> {
+    fn get_shared(&self) -> &Shared {
         &self.threads.shared
     }
 
@@ -519,9 +519,6 @@ impl Endpoint {
             }
             if !std::mem::replace(&mut is_waiting, true) {
                 (shared.channels.iter()).for_each(|channel| channel.begin_wait(true));
-            }
-            if let Some(shard_index) = shard_index {
-                shared.begin_shard_wait(shard_index);
             }
             let listener = shared.notifications.receivers.create_listener(shard_index);
             match shared.pop_message(shard_index, is_confirmed) {

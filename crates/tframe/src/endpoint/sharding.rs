@@ -8,8 +8,6 @@ use tframe_proto::{Nanos, SendError};
 
 use super::channel::Channel;
 use super::runner::Runner;
-use super::shard_polling::ShardPolling;
-use super::shared::Shared;
 use crate::interface::{Adapter, Command, Receiver, SHARD_COUNT, ShardQueue};
 
 /// The shards open if the submitting thread changes this often within the interval.
@@ -20,15 +18,13 @@ const MIN_COMMAND_COUNT: usize = 400;
 const USAGE_INTERVAL_NS: Nanos = 100_000_000;
 /// A shard's thread has this long to read a completion, so that the task wakes on that thread.
 const READ_TIMEOUT_NS: Nanos = 16_000;
-/// The same while a task polls the shard. That is late only if another task keeps its thread.
-const POLLED_READ_TIMEOUT_NS: Nanos = 200_000;
-/// A thread without that task gets no such time after this long without a command.
+/// It gets no such time after this long without a command.
 const THREAD_IDLE_NS: Nanos = 100_000;
 /// The engine's thread reads this many completions at once.
 const READ_LIMIT: usize = 64;
 const RETRY_INTERVAL_NS: Nanos = 4_000;
 /// The messages of a shard move to the primary channel after this long without a dequeue.
-const DEQUEUE_TIMEOUT_NS: Nanos = 2 * POLLED_READ_TIMEOUT_NS;
+const DEQUEUE_TIMEOUT_NS: Nanos = 400_000;
 
 /// The deadlines of one shard, which are `Nanos::MAX` while nothing is waiting.
 #[derive(Clone, Copy)]
@@ -43,7 +39,6 @@ struct ShardTimers {
 
 pub(super) struct Sharding {
     channel: Arc<Channel>,
-    shared: Arc<Shared>,
     /// The engine's ends of the queues, while the runner does not have them.
     idle_ends: (Vec<Receiver<Command>>, Vec<ShardQueue>),
     timers: [ShardTimers; SHARD_COUNT],
@@ -53,7 +48,7 @@ pub(super) struct Sharding {
 }
 
 impl Sharding {
-    pub(super) fn new(channel: Arc<Channel>, shared: Arc<Shared>) -> Self {
+    pub(super) fn new(channel: Arc<Channel>) -> Self {
         let timers = ShardTimers {
             read_position: 0,
             read_deadline: Nanos::MAX,
@@ -63,7 +58,6 @@ impl Sharding {
         };
         Self {
             channel,
-            shared,
             idle_ends: Default::default(),
             timers: [timers; SHARD_COUNT],
             interval_start: 0,
@@ -160,12 +154,11 @@ impl Sharding {
             if commands.get_position() != timers.command_position {
                 (timers.command_position, timers.command_time) = (commands.get_position(), now);
             }
-            let polling = &self.shared.shard_pollings[index];
             if queue.has_unpublished {
-                timers.publish_completions(now, queue, polling);
+                timers.publish_completions(now, queue);
             }
             if now >= timers.read_deadline {
-                timers.read_late_completions(now, queue, shard, polling);
+                timers.read_late_completions(now, queue, shard);
             }
             if std::mem::take(&mut queue.has_dequeues) || queue.message_count == 0 {
                 timers.dequeue_deadline = Nanos::MAX;
@@ -227,41 +220,27 @@ fn drain_queue(queue: &mut ShardQueue, shard: &Channel) {
 
 impl ShardTimers {
     #[inline]
-    fn publish_completions(&mut self, now: Nanos, queue: &mut ShardQueue, polling: &ShardPolling) {
+    fn publish_completions(&mut self, now: Nanos, queue: &mut ShardQueue) {
         queue.completions.flush_without_wake();
         queue.has_unpublished = queue.completions.has_overflow();
-        self.start_read_timeout(now, queue, polling);
-    }
-
-    /// Requires the published completions to be read in time, unless an earlier deadline is pending.
-    #[inline]
-    fn start_read_timeout(&mut self, now: Nanos, queue: &ShardQueue, polling: &ShardPolling) {
-        let timeout_ns = match polling.is_polled() {
-            true => POLLED_READ_TIMEOUT_NS,
-            false if now < self.command_time + THREAD_IDLE_NS => READ_TIMEOUT_NS,
-            false => 0,
-        };
-        if now + timeout_ns < self.read_deadline {
-            (self.read_position, self.read_deadline) =
-                (queue.completions.get_position(), now + timeout_ns);
+        if self.read_deadline == Nanos::MAX {
+            let is_idle = now >= self.command_time + THREAD_IDLE_NS;
+            self.read_position = queue.completions.get_position();
+            self.read_deadline = now + if is_idle { 0 } else { READ_TIMEOUT_NS };
         }
     }
 
-    fn read_late_completions(
-        &mut self,
-        now: Nanos,
-        queue: &mut ShardQueue,
-        shard: &Channel,
-        polling: &ShardPolling,
-    ) {
-        let position = queue.completions.read_receiver_position();
-        self.read_deadline = Nanos::MAX;
-        if position < self.read_position {
-            polling.set_polled(false);
+    fn read_late_completions(&mut self, now: Nanos, queue: &mut ShardQueue, shard: &Channel) {
+        let completions = &mut queue.completions;
+        let position = completions.read_receiver_position();
+        self.read_deadline = if position < self.read_position {
             shard.try_read_completions(READ_LIMIT);
-            self.read_deadline = now + RETRY_INTERVAL_NS;
-        } else if position < queue.completions.get_position() {
-            self.start_read_timeout(now, queue, polling);
-        }
+            now + RETRY_INTERVAL_NS
+        } else if position < completions.get_position() {
+            self.read_position = completions.get_position();
+            now + READ_TIMEOUT_NS
+        } else {
+            Nanos::MAX
+        };
     }
 }

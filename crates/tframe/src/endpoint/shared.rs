@@ -74,8 +74,6 @@ pub(super) struct Shared {
     pub(super) notifications: Arc<Notifications>,
     /// The channel that the next dequeue tries first.
     next_channel: CachePadded<AtomicUsize>,
-    /// The same for the shards with each index.
-    next_shards: [CachePadded<AtomicUsize>; SHARD_COUNT],
     pub(super) shard_pollings: [ShardPolling; SHARD_COUNT],
     open_engine_count: AtomicUsize,
     pub(super) monitor: Monitor,
@@ -123,7 +121,6 @@ impl Shared {
             channels,
             notifications,
             next_channel: CachePadded::default(),
-            next_shards: Default::default(),
             shard_pollings: Default::default(),
             open_engine_count: pollers.len().into(),
             monitor: pollers[0].get_monitor(),
@@ -189,15 +186,12 @@ impl Shared {
         }
         let shard_index = shard_index?;
         let pop_from_shards = || {
-            self.pop_in_rotation(&self.next_shards[shard_index], |channel| {
+            self.pop_in_rotation(&self.shard_pollings[shard_index].next_engine, |channel| {
                 let shard = channel.list_shards().get(shard_index)?;
                 channel.accepts_any_reply().then(|| pop_from(shard))?
             })
         };
-        pop_from_shards().or_else(|| {
-            let is_polled = self.shard_pollings[shard_index].is_polled();
-            (!is_polled && self.read_completions(shard_index)).then(pop_from_shards)?
-        })
+        pop_from_shards().or_else(|| self.read_completions(shard_index).then(pop_from_shards)?)
     }
 
     /// Calls `pop_from` with the primary channels from `cursor` on, until it returns a message.

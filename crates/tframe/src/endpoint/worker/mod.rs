@@ -60,7 +60,7 @@ impl Worker {
         Self {
             lending: (!config.busy_poll && config.cores.is_empty()).then(LendingSchedule::default),
             has_spare_cpu: std::thread::available_parallelism().is_ok_and(|count| count.get() > 1),
-            sharding: Sharding::new(shared.channels[index].clone(), shared.clone()),
+            sharding: Sharding::new(shared.channels[index].clone()),
             runner: Some(runner.into()),
             index,
             channel: shared.channels[index].clone(),

@@ -239,43 +239,6 @@ fn stopped_engine_fails_the_sends_in_its_shards() {
 }
 
 #[test]
-fn task_reads_the_completions_of_its_threads_shard() {
-    let mut fixture = Fixture::new();
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_time()
-        .build()
-        .unwrap();
-    let context = runtime.enter();
-    let receipt = fixture.endpoint.send(fixture.address, b"").unwrap();
-    drop((fixture.receive_message(), context));
-    // Without `exchange_records`, the engine's thread reads no completion.
-    let shard = fixture.worker.channel.find_shard(0).unwrap().clone();
-    let deadline = get_deadline(TIMEOUT);
-    while !shard.has_completions() {
-        assert!(read_clock() < deadline, "no receipt within {TIMEOUT:?}");
-        let runner = get_runner(&mut fixture.worker.runner);
-        runner.apply_queued_commands();
-        runner.run_pass();
-        (runner.adapter.reporter.shards.queues.iter_mut())
-            .for_each(|queue| queue.completions.flush_without_wake());
-    }
-    let outcome = runtime.block_on(async { tokio::time::timeout(TIMEOUT, receipt).await });
-    outcome.expect("nothing reads the receipt").unwrap();
-}
-
-#[test]
-fn engine_reads_the_completions_of_a_task_whose_thread_is_blocked() {
-    let mut fixture = Fixture::new();
-    let receipt = fixture.endpoint.send(fixture.address, b"").unwrap();
-    drop(fixture.receive_message());
-    let shared = fixture.worker.shared.clone();
-    let polling = &shared.shard_pollings[crate::endpoint::channel::get_thread_shard()];
-    polling.set_polled(true);
-    fixture.complete_future(receipt).unwrap();
-    assert!(!polling.is_polled());
-}
-
-#[test]
 fn burst_beyond_the_queues_of_a_shard_is_delivered() {
     let mut fixture = Fixture::new();
     let call = |index: u8| (fixture.endpoint.call(fixture.address, &[index; 1000][..])).unwrap();
