@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, fence};
 use std::sync::{Mutex, MutexGuard, PoisonError, RwLock, TryLockError};
 use std::task::Waker;
 
-use super::ring::{RingReader, RingWriter, create_ring};
+use super::ring::{RingReader, RingWriter, count_slots, create_ring};
 use crate::collections::prefetch_range;
 
 /// Packets are not forwarded to a queue that holds this much. Other hand-offs are bounded by budgets.
@@ -248,6 +248,19 @@ impl<T> Default for QueueWriter<T> {
 }
 
 impl<T> QueueWriter<T> {
+    /// Posts a hand-off that may take the ring.
+    #[inline]
+    pub fn post_handoff(&mut self, handoff: T, bytes: &[u8]) {
+        let start = count_slots(&self.unsent.handoffs, &self.unsent.bytes);
+        self.unsent.push_with_bytes(handoff, bytes);
+        if let Some(ring) = &mut self.ring {
+            ring.prefetch_slots(
+                start,
+                count_slots(&self.unsent.handoffs, &self.unsent.bytes),
+            );
+        }
+    }
+
     /// Posts a hand-off that must pass through the locked batch.
     pub fn post_ordered(&mut self, handoff: T, bytes: &[u8]) {
         self.needs_lock = true;
@@ -380,7 +393,7 @@ mod tests {
         queue.set_waker(counter.clone().into());
         for (is_polling, expected_count) in [(true, 0), (false, 1)] {
             reader.set_polling(&queue, is_polling);
-            writer.unsent.push_with_bytes((), b"");
+            writer.post_handoff((), b"");
             assert!(writer.write_ring(&queue));
             writer.notify_reader(&queue);
             assert!(reader.has_handoffs(&queue) && !queue.has_handoffs());
@@ -405,7 +418,7 @@ mod tests {
                 let handoff = (*number, index, is_locked);
                 match is_locked {
                     true => writer.post_ordered(handoff, &bytes),
-                    false => writer.unsent.push_with_bytes(handoff, &bytes),
+                    false => writer.post_handoff(handoff, &bytes),
                 }
                 writer.write_ring(&queue);
                 if !writer.unsent.handoffs.is_empty() {

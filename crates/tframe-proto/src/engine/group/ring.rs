@@ -12,8 +12,6 @@ use crate::collections::prefetch_range;
 const RING_LENGTH: usize = 128;
 /// With its length and discriminant, a slot of bytes fills three cache lines.
 const SLOT_BYTES: usize = 184;
-/// How many slots the writer prefetches for the next batch. The reader has used that memory last.
-const WRITE_PREFETCH_SLOTS: usize = 10;
 const READ_PREFETCH_BYTES: usize = 2048;
 
 #[repr(align(64))]
@@ -32,29 +30,36 @@ pub(super) fn create_ring<T>() -> (RingWriter<T>, RingReader<T>) {
     (RingWriter(producer), RingReader(consumer))
 }
 
+/// Returns how many slots `handoffs` and their `bytes` take.
+#[inline(always)]
+pub(super) fn count_slots<T>(handoffs: &[T], bytes: &[u8]) -> usize {
+    handoffs.len() + bytes.len().div_ceil(SLOT_BYTES)
+}
+
 impl<T> RingWriter<T> {
     /// Empties `handoffs` and their `bytes` into the ring, or returns false if they do not fit.
     #[inline]
     pub(super) fn try_push(&mut self, handoffs: &mut Vec<T>, bytes: &mut Vec<u8>) -> bool {
-        let (length, byte_slot_count) = (bytes.len(), bytes.len().div_ceil(SLOT_BYTES));
-        let Ok(chunk) = self.0.write_chunk_uninit(handoffs.len() + byte_slot_count) else {
+        let length = bytes.len();
+        let Ok(chunk) = self.0.write_chunk_uninit(count_slots(handoffs, bytes)) else {
             return false;
         };
-        bytes.resize(byte_slot_count * SLOT_BYTES, 0);
+        bytes.resize(length.next_multiple_of(SLOT_BYTES), 0);
         let byte_slots = (bytes.as_chunks().0.iter().enumerate()).map(|(index, part)| {
             Slot::Bytes(*part, (length - index * SLOT_BYTES).min(SLOT_BYTES) as u8)
         });
         chunk.fill_from_iter(handoffs.drain(..).map(Slot::Handoff).chain(byte_slots));
         bytes.clear();
-        self.prefetch_slots();
         true
     }
 
+    /// Starts to take the free slots from `start` to `end` from the reader's cache. That cannot be
+    /// done ahead of the batch, because the reader's hardware prefetcher takes the slots after the last one.
     #[inline(always)]
-    fn prefetch_slots(&mut self) {
-        if let Ok(mut chunk) = self.0.write_chunk_uninit(WRITE_PREFETCH_SLOTS) {
+    pub(super) fn prefetch_slots(&mut self, start: usize, end: usize) {
+        if let Ok(mut chunk) = self.0.write_chunk_uninit(end.min(self.0.cached_slots())) {
             let (first, second) = chunk.as_mut_slices();
-            for slot in first.iter().chain(&*second) {
+            for slot in first.iter().chain(&*second).skip(start) {
                 for offset in (0..size_of_val(slot)).step_by(64) {
                     let line = slot.as_ptr().wrapping_byte_add(offset);
                     branches::prefetch_write_data::<u8, 0>(line.cast());
