@@ -37,6 +37,9 @@ SCENARIOS = {
     "fencing_without_tokens": Scenario(
         process_faults=(*REPLACEMENTS, "kill"), network_faults=PARTITIONS, rotation=3
     ),
+    "fencing_with_long_leases": Scenario(
+        process_faults=(*REPLACEMENTS, "kill", "kill"), network_faults=PARTITIONS, lease_ms=600
+    ),
     "cancellations": replace(
         NO_FAULTS,
         messages_per_second=6000,

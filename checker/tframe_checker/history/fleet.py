@@ -33,6 +33,7 @@ CONTROLS = (
     "burst",
 )
 SUFFIXES = (2, 3)
+DEFAULT_LEASE_MS = 300
 MASQUERADED_HOST, FORWARDED_HOST = 3, 4
 # The node's own drain ends after 25 s.
 EXIT_TIMEOUT_S = 45
@@ -79,6 +80,8 @@ class Node:
         if scenario.long_outage_s:
             # Overlapping outages last longer than the default.
             settings["silence_timeout_s"] = 120
+        if scenario.lease_ms:
+            settings["lease_ms"] = scenario.lease_ms
         if daemon:
             settings["daemon"] = str(daemon.socket_path)
         elif interface == "endpoint" and scenario.alternates_threads:
@@ -154,6 +157,7 @@ class Fleet:
             forbids_fallback=scenario.forbids_fallback,
             forbids_unknown=scenario.forbids_unknown,
             is_overloaded=scenario.is_overloaded,
+            lease_ms=scenario.lease_ms or DEFAULT_LEASE_MS,
         )
         self.credentials = RotatingCredentials(self.directory) if scenario.rotates_credentials else None
         if self.credentials:

@@ -36,6 +36,8 @@ class Scenario:
     # Shifts PROFILES against the hosts, of which 3 and 4 are behind NAT.
     rotation: int = 0
     has_fencing_tokens: bool = False
+    # 0 keeps the default. Daemons do not get this setting.
+    lease_ms: int = 0
     # Lets each `Endpoint` choose between one and four engines.
     scales_engines: bool = False
     # Requires TLS, and replaces the root and all certificates again and again.

@@ -74,6 +74,7 @@ pub struct Expectations {
     pub forbids_fallback: bool,
     pub forbids_unknown: bool,
     pub is_overloaded: bool,
+    pub lease_ms: u64,
 }
 
 /// An interval in which some hosts may have been unable to communicate.

@@ -9,9 +9,6 @@ use crate::record::{
     Delivery, Dequeue, MILLISECOND, Outcome, PeerChange, Reason, Role, VIRTUAL_HOST,
 };
 
-const LEASE_NS: u64 = 300 * MILLISECOND;
-/// The lease, for clocks whose rates differ by 2%.
-const START_DELAY_NS: u64 = LEASE_NS + LEASE_NS / 50;
 /// A send may reuse a clock reading that is one timer tick old, and a deadline on a peer's clock is an estimate.
 const DEADLINE_TOLERANCE_NS: u64 = 10 * MILLISECOND;
 /// How long a daemon may wait for a core.
@@ -21,6 +18,8 @@ const MAX_UNRECORDED_DEQUEUES: u64 = 2;
 
 struct Safety<'a> {
     history: &'a History,
+    /// The lease, for clocks whose rates differ by 2%.
+    start_delay_ns: u64,
     /// By receiver, its incarnation's index and sender: an upper bound on when it accepted that sender.
     acceptance_times: HashMap<(usize, usize, usize), u64>,
     /// Indexed by process.
@@ -30,6 +29,7 @@ struct Safety<'a> {
 pub fn check_safety(history: &History, report: &mut Report) {
     let mut safety = Safety {
         history,
+        start_delay_ns: history.expectations.lease_ms * MILLISECOND * 51 / 50,
         acceptance_times: HashMap::new(),
         unrecorded_counts: vec![0; history.processes.len()],
     };
@@ -212,7 +212,7 @@ impl Safety<'_> {
         };
         rules.forbid(
             "delivered_after_supersession",
-            precedes(sender.superseded_ns, START_DELAY_NS),
+            precedes(sender.superseded_ns, self.start_delay_ns),
         );
         let next_incarnation = sender
             .incarnations
@@ -221,12 +221,12 @@ impl Safety<'_> {
             .nth(1);
         rules.forbid(
             "delivered_after_reattachment",
-            precedes(next_incarnation.map(|each| each.0), START_DELAY_NS),
+            precedes(next_incarnation.map(|each| each.0), self.start_delay_ns),
         );
         // Only a live sender renews its lease, whatever its name. A daemon renews its clients' leases.
         rules.forbid(
             "delivered_after_senders_exit",
-            !sender.is_attached && precedes(sender.exit_ns, START_DELAY_NS),
+            !sender.is_attached && precedes(sender.exit_ns, self.start_delay_ns),
         );
         for &index in sender.get_successors() {
             let successor = &processes[index];
@@ -268,7 +268,7 @@ impl Safety<'_> {
                 "reply_after_deadline",
                 reply.send.time_ns.saturating_sub(DEADLINE_TOLERANCE_NS) > deadline,
             );
-            let is_false = |time_ns: u64| time_ns + START_DELAY_NS < request.get_deadline();
+            let is_false = |time_ns: u64| time_ns + self.start_delay_ns < request.get_deadline();
             rules.forbid(
                 "false_cancellation_notice",
                 request.cancel_ns.is_none() && request.cancellation_notice_ns.is_some_and(is_false),
