@@ -17,7 +17,6 @@ const STALL_NS: u64 = RECOVERY_NS + 500 * MILLISECOND;
 const LONG_TIMEOUT_NS: u64 = 4000 * MILLISECOND;
 /// A burst or a slow reader lasts at most 2 s, and its messages have ended one timeout later.
 const OVERLOAD_NS: u64 = 2000 * MILLISECOND + LONG_TIMEOUT_NS + RECOVERY_NS;
-const SHORT_BYTES: u32 = 1024;
 /// Hosts 2, 4 and 5, and the balancer itself.
 const BALANCER_HOSTS: u8 = 0b111_0100;
 
@@ -274,8 +273,7 @@ impl Liveness<'_> {
             // An engine's refusal in overload reaches its sender as an outcome. Only a disruption of all
             // paths that began before the send can have caused that overload.
             Reason::Backpressure => {
-                let is_refusable = send.value.length <= SHORT_BYTES
-                    && send.value.role != Role::Reply
+                let is_refusable = send.value.role != Role::Reply
                     && !send.value.waits_for_capacity
                     && message.get_delivery() == Some(Delivery::No);
                 let has_backlog = self

@@ -124,10 +124,9 @@ impl Subject {
         self.add_step(0, Step::Replica(ReplicaStep::End(outcome)));
     }
 
-    /// Refuses the call as a short one, with a disruption of every host that begins `offset_ns` after its send.
+    /// Refuses the call, with a disruption of every host that begins `offset_ns` after its send.
     fn refuse_call(&mut self, offset_ns: i64, is_partial: bool) {
-        let submission = self.get_submission();
-        (submission.length, submission.waits_for_capacity) = (1000, false);
+        self.get_submission().waits_for_capacity = false;
         self.fail_call(Reason::Backpressure, Delivery::No);
         let start = (self.call.request.send.time_ns).saturating_add_signed(offset_ns);
         self.run.events.push(Event::Disruption(Disruption {
