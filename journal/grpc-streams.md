@@ -47,7 +47,7 @@ is always ready. So requests count from their complete arrival until their body 
 
 `Disconnected` covers a killed peer, but the library checks a peer without open work only every 10 s. And a side that has
 discarded its streams during a partition cannot tell the other. The options were a held call per peer, a tombstone that is
-resent until it arrives, and an audit: each second, one short message lists up to 120 streams, and the peer names those
+resent until it arrives, and an audit: at an interval, one short message lists up to 120 streams, and the peer names those
 that it does not know. The audit was chosen because it alone needs no state about dead peers, and it also covers a
 successor, a lost event and a lost reset. Its message is what makes the library notice a kill.
 
@@ -141,3 +141,47 @@ I had expected this crate's copy, its page faults or its windows to matter. None
 processes in the proxies' position had 392 µs as TCP relays and 493 µs as HTTP/2 proxies, and two `tframe proxy` had 605 µs. The other rounds had 409, 542
 and 951, and 769, 713 and 1,048. So the target of 200 µs more is below what two HTTP/2 proxies cost on this machine. I did not trace the
 remaining 110 µs; the endpoint's system calls above are probably a part of it.
+
+## A third pass: the least cost of each missed target
+
+Wall-clock. The profiles are from a shared Zen 5 machine, and [the published figures](../docs/grpc.md#figures) from an otherwise idle one with slower cores.
+
+**Unary calls.** Both cores are 94% busy, at 3.4 µs a call each. tonic and the load take 1.15 µs of that (`no-transport`), the kernel 15%, and `Endpoint` about 12%.
+No function of this crate exceeds 3.3%. Three changes were measured together:
+
+- The client makes its call in `Service::call`, so an RPC to one address boxes no future and frees its request at once.
+- A server takes a method's path from a cache, and decodes metadata without changing a reference count for each field.
+- The drain's count of activities no longer reaches zero, and takes a lock, after each RPC.
+
+| Thousand calls/s, alternated | Runs | Median |
+|---|---|---|
+| Before | 233, 217, 206, 203, 201, 232, 198, 201, 209, 228, 208, 177, 212, 245 | 209 |
+| After | 295, 240, 172, 202, 263, 235, 211, 235, 193, 164, 184, 225, 273, 280 | 230 |
+| HTTP/2 on four connections | 50, 52, 41, 42, 38, 34, 57, 36, 71 | 42 |
+
+The ranges overlap, and the second binary also has the engine's first steady-state change, so the gain of these three alone is not established. The ratio depends on the machine more than
+on the code: 3.7 to 5.5 on the shared one, where HTTP/2 suffers more from other work, and 2.8 to 4.1 in the six published runs.
+
+**Flight.** Twice HTTP/2's 11.4 Gb/s leaves 350 µs per MB on each core. The server takes 730 under the profiler:
+
+| Part | µs per MB | Could this crate remove it? |
+|---|---|---|
+| The kernel's send, the receiver's softirq and its wake-ups, in packets of 35 KB | About 320 | No |
+| Page faults, after glibc has trimmed its heap | About 100 | In part |
+| Arrow's, prost's and this crate's copies | 135 | A third |
+| The checksum, on bytes that have left the cache. The client's takes 14 | 56 | Up to 42 |
+| The engine and the rest | About 120 | No |
+
+So a layer without any cost would still need about 540 µs. CPU is not the only limit either: the server is 85% busy and the client 67%. A heap that never shrinks
+gave 12.7 and 12.2 Gb/s against 14.0 and 11.4. Each side's application holds its thread for a whole batch, and I infer that the grants in flight cover less than that time.
+The target needs a device with less cost per byte than `AF_PACKET` on veth.
+
+**The proxies.** In one series, an RPC had a p50 of 75 µs without a transport, 247 over HTTP/2 and 224 over tframe. So a hop between two sleeping processes costs 172 and 149 µs.
+Two proxies add one hop of each kind, which predicts 568, and 576 was measured. The proxies' own code is therefore not the cause, and 200 µs would leave 28 for the tframe hop.
+Half of a proxy's samples are in the kernel, and half of those in context switches and wake-ups. It writes a head and its body in two system calls. I did not join them, because the first write's wake-up overlaps the second.
+
+**Short p99 beside one stream** was 0.35 of HTTP/2's in the second pass, and 0.58 in the published runs, which ran beside four failover loads. Alternated on the shared machine, the code before the changes above had 4,051, 743, 999 and
+620 µs, and after them 4,406, 680, 688 and 756, against HTTP/2's 1,757 and 1,817. That comparison predates the new admission rule. The difference was not traced.
+
+**A killed caller** had not been measured through this crate. Its handlers ended after 0.1 to 1.2 s, and after more than 1 s in 3 of 14 kills. An RPC holds no call after 100 ms, so only the next audit
+shows the kill, and the redial adds up to 0.25 s. With two audits a second, 22 kills took 29 to 735 ms.
