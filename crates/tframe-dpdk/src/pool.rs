@@ -30,7 +30,9 @@ pub static OPERATIONS: MempoolOperations = MempoolOperations {
     optional: [0; 5],
 };
 
+/// Aligned, because one thread allocates those of all queues.
 #[derive(Default)]
+#[repr(align(128))]
 struct Stack {
     mbufs: Vec<*mut Mbuf>,
     /// What the driver has taken for its receive ring.

@@ -27,8 +27,9 @@ pub enum SpanState {
     Retransmitted(RepairCause),
 }
 
-/// One record, or consecutive tagged segments.
+/// One record, or consecutive tagged segments. It shares no cache line with another engine's flow.
 #[derive(Clone, Copy, Debug)]
+#[repr(align(64))]
 pub struct Span {
     pub position: u64,
     /// Bytes that the flow transmitted before the latest copy, retransmissions included.
