@@ -1,7 +1,9 @@
 """Many pairs connect at once, or a full load starts at once."""
 
 import json
+import random
 import resource
+import signal
 import subprocess
 import time
 from collections import Counter
@@ -11,7 +13,66 @@ import pytest
 
 from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
+from tframe_checker.network import Network
 from tframe_checker.process import build_affinity_wrapper, split_cores
+
+LINK_SHAPER = "root tbf rate 2mbit burst 3k limit 150000"
+STALLED_LINK_SHAPER = "root tbf rate 50kbit burst 1600 limit 150000"
+
+
+def start_fleet(lab: Lab, network: Network, command: list[str]) -> list[subprocess.Popen[bytes]]:
+    """Starts `command`, which is a `fleet run`, on every host. Its traffic begins in 3 to 4 s."""
+    addresses = ",".join(host.address for host in network.hosts)
+    command = [*command, "--hosts", addresses, "--output", str(lab.output_directory / "records")]
+    command += f"--start {int(time.time()) + 4} --warm-up-s 0 --long-share 0 --no-baseline".split()
+    return [lab.start_program(host.namespace, command, f"machine{host.index}.log") for host in network.hosts]
+
+
+def sum_counters(lab: Lab) -> Counter[str]:
+    counters: Counter[str] = Counter()
+    for path in lab.output_directory.glob("machine*.log"):
+        for line in path.read_text().splitlines():
+            counters.update(json.loads(line[line.index("{") :]) if "{" in line else {})
+    return counters
+
+
+def stall_machines(network: Network, machines: list[subprocess.Popen[bytes]]) -> None:
+    """Until all exit, stops each machine and its incoming packets for 100 to 400 ms, about once a second."""
+    generator, stalled_indices = random.Random(1), set[int]()
+    change_times = [time.monotonic() + 2.7 + generator.expovariate(1 / 0.7) for _ in machines]
+    with network.wire.enter():
+        shaper = subprocess.Popen(["tc", "-batch", "-"], stdin=subprocess.PIPE, text=True, bufsize=1)
+    deadline = time.monotonic() + 60
+    with shaper:
+        while any(machine.poll() is None for machine in machines) and (now := time.monotonic()) < deadline:
+            for index in [index for index, change_time in enumerate(change_times) if now >= change_time]:
+                stalled_indices ^= {index}
+                is_stalled = index in stalled_indices
+                machines[index].send_signal(signal.SIGSTOP if is_stalled else signal.SIGCONT)
+                settings = STALLED_LINK_SHAPER if is_stalled else LINK_SHAPER
+                print(f"qdisc change dev h{index} {settings}", file=shaper.stdin)
+                duration_s = generator.uniform(0.1, 0.4) if is_stalled else generator.expovariate(1 / 0.7)
+                change_times[index] = now + duration_s
+            time.sleep(0.005)
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("lease_ms", [300, 1500])
+def test_cold_start_of_stalling_hosts_rarely_falls_back(lab: Lab, binary: Path, lease_ms: int) -> None:
+    network, config = lab.create_network(48), lab.output_directory / "fleet.toml"
+    for host in network.hosts:
+        for interface in (f"h{host.index}", f"r{host.index}"):
+            network.wire.run_command(f"tc qdisc replace dev {interface} {LINK_SHAPER}")
+    config.write_text(f"spin_us = 0\nlease_ms = {lease_ms}\n")
+    arguments = f"fleet run --config {config} --duration-s 5 --timeout-ms 3000 --rate 60"
+    machines = start_fleet(lab, network, [str(binary), *arguments.split()])
+    stall_machines(network, machines)
+    assert {machine.poll() for machine in machines} == {0}
+    counters = sum_counters(lab)
+    names = ["syns_sent", "paths_opened", "fallbacks", "failed_unreachable", "failed_timeout"]
+    lab.figures.update({name: counters[name] for name in names})
+    assert counters["fallbacks"] < counters["paths_opened"] / 100
+    assert counters["dials_unanswered"] < counters["syns_sent"] / 10
 
 
 @pytest.mark.full
@@ -21,19 +82,12 @@ from tframe_checker.process import build_affinity_wrapper, split_cores
 def test_cold_start_of_200_endpoints_on_three_cores(lab: Lab, binary: Path, rate: int) -> None:
     network, directory = lab.create_network(10), lab.output_directory / "records"
     command = [*build_affinity_wrapper(split_cores(3)[0]), str(binary), "fleet", "run"]
-    command += ["--hosts", ",".join(host.address for host in network.hosts), "--output", str(directory)]
-    command += f"--start {int(time.time()) + 4} --endpoints 20 --duration-s 8 --warm-up-s 0".split()
-    command += ["--rate", str(rate), "--long-share", "0", "--no-baseline"]
+    command += f"--endpoints 20 --duration-s 8 --rate {rate}".split()
     cpu_s = -sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
-    machines = [
-        lab.start_program(host.namespace, command, f"machine{host.index}.log") for host in network.hosts
-    ]
+    machines = start_fleet(lab, network, command)
     assert {machine.wait(60) for machine in machines} == {0}
     cpu_s += sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
-    counters: Counter[str] = Counter()
-    for path in lab.output_directory.glob("machine*.log"):
-        for line in path.read_text().splitlines():
-            counters.update(json.loads(line[line.index("{") :]) if "{" in line else {})
+    counters = sum_counters(lab)
     names = ["syns_sent", "paths_opened", "fallbacks", "packets_sent", "retransmission_timeouts"]
     lab.figures.update({name: counters[name] for name in names}, cpu_s=cpu_s)
     merge = [str(binary), "fleet", "merge", "--expect-no-faults", str(directory)]
