@@ -18,6 +18,7 @@ pub struct Verification {
     pub deadline: Nanos,
     /// When the check first timed out.
     pub overdue_since: Option<Nanos>,
+    started_at: Nanos,
     polled_at: Nanos,
     /// Whether `FRAMING_ATTEMPT_NS` has shortened the wait.
     is_slow: bool,
@@ -31,6 +32,7 @@ impl Verification {
         Self {
             deadline: now + timeout_ns.max(VERIFICATION_TIMEOUT_NS),
             overdue_since: None,
+            started_at: now,
             polled_at: now,
             is_slow: 4 * hello_ns > FRAMING_ATTEMPT_NS,
             ack_request_count: 0,
@@ -67,6 +69,12 @@ impl Verification {
             path.push_handshake_frame(Frame::Padding, 0);
         }
         false
+    }
+
+    /// Returns whether the flow has had no answer for half of the shortest timeout.
+    pub fn is_silent(&self, now: Nanos, path: &Path) -> bool {
+        now >= self.started_at + VERIFICATION_TIMEOUT_NS / 2
+            && (path.get_flow()).is_some_and(|flow| !flow.has_received_framed_header())
     }
 
     /// Returns why the check has not succeeded by its deadline.

@@ -354,7 +354,6 @@ fn check_release(forced: Destination<'_>, released: Destination<'_>) {
 
 /// See `journal/bugs/reconnects-starve-first-fallback.md`.
 #[test]
-#[should_panic(expected = "no delivery with a reconnect every 100 ms")]
 fn reconnects_of_every_blocked_handshake_cause_a_fallback() {
     for interval_ms in [250, 100] {
         let mut pair = Pair::new();
