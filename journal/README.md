@@ -50,7 +50,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Letting the kernel open connections](kernel-handshake.md)
 - [When to redial, from which port, and when to fall back](dial-policy.md)
 - [Letting any port carry a flow](dial-ports.md)
-- [Firewall entries at a cold start](cold-start.md)
+- [Cold starts: slow networks and firewall entries](cold-start.md)
 - [Telling a slow peer from a broken connection](silent-connections.md)
 - [Slow peers and input backlogs](slow-peers.md)
 - [A reconnect every 15 ms on a lossy link](reconnect-storms.md)

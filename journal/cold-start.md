@@ -1,4 +1,50 @@
-# Firewall entries at a cold start
+# Cold starts
+
+## Slow networks
+
+**Problem.** On [500 machines that stall](time-breakdown.md#on-500-machines), 2.9% of the calls failed against TCP's 0.2%, and a fifth of the session ends fell back.
+`test_cold_start_of_stalling_hosts_rarely_falls_back` reproduces that on three cores: 48 hosts on 2 Mb/s links each stop, together with their incoming packets, for 100 to 400 ms about
+once a second. There 3.4% of the calls failed, and none with `tcp-tuned`. At 1 Mb/s with 0.5% loss, 86% failed against 0.5%, which is a collapse.
+
+**Cause.** A count of the failed dials showed three timeouts, each of which discarded a connection that worked: 580 of the SYN, 230 of the full-size record and 71 of a slow verification.
+I had expected the last alone. Pings could excuse neither of the first two.
+
+| Option | Verdict |
+| --- | --- |
+| The responder states that it has stalled | On paper: a stopped virtual machine, or a queue in front of it, leaves no trace in its kernel's timestamps |
+| The next hello states whether the last flow's segments arrived | On paper: it corrects the verdict, but only after the wasted handshake |
+| Keep an unanswered SYN open beside the next | On paper: it doubles the half-open entries of every outage |
+| Longer timeouts for all | They would break the fallback within a second |
+| **Extend the timeouts while the endpoint's other connections are slow** | Chosen. The kernel reports each connection's round trip, so this is a measurement, and it costs nothing on a fast network |
+
+Wall-clock, a development build on shared cores, about 12,800 calls, one run each. Each row adds to the one before.
+
+| Change | Failed calls | Fallbacks | Dials | Unanswered | Flow pings |
+| --- | --- | --- | --- | --- | --- |
+| None | 571 | 84 | 2,888 | 786 | 3,951 |
+| Extend the steps of a handshake | 459 | 4 | 1,696 | 15 | 2,599 |
+| No distant peers, early `Bind`, no flow pings, a longer wait for proofs | 145 | 4 | 1,552 | 11 | 55 |
+| Keep stalled flows | 47 | 0 | 1,491 | 20 | 68 |
+
+Three further runs with all of these failed 248, 266 and about 460 calls, with 4, 0 and 3 fallbacks. So the gain in fallbacks and dials is certain, and that in failed calls is not.
+At 1 Mb/s, 0.5% loss and 25 calls/s, failures fell from 1,403 of 5,500 to 252 and 385, and fallbacks from 276 to 4 and 6.
+
+**Starved processes** have prompt kernels, so frequent late hellos count too. That took the failures of 200 endpoints on three cores from 3,593 to 364 in a development build. Release builds, alternated, at 30 calls/s each:
+
+| Version | Calls made, of 48,000 | Failed | Fallbacks | Retransmission timeouts | Replied p99, s |
+| --- | --- | --- | --- | --- | --- |
+| 23596b0 | 33,619; 41,543; 42,258 | 1,077; 845; 210 | 0; 6; 0 | 19,158; 26,900; 19,210 | 4.8; 3.9; 3.6 |
+| c11df59 | 44,247; 47,595; 42,567 | 0; 0; 0 | 0; 0; 0 | 10,380; 8,280; 10,302 | 2.4; 1.4; 2.7 |
+
+## What stands in the way
+
+- **The lease.** The remaining failures are timeouts of connected pairs, whose round trip exceeds 300 ms. With [`lease_ms = 1500`](bugs/round-trip-exceeds-lease.md), the 252 failures above became 10. At 2 Mb/s about 1% still fail.
+- **Packets.** A sparse call takes 5.3 packets without stalls and 8 with them, so the links fill sooner than with TCP. At 1 Mb/s and 60 calls/s that is an overload, and 74% of the calls still failed.
+- **The first dials.** An endpoint has no slow sample until one of its connections completes. The remaining fallbacks are probably from that time.
+- **CPU.** The 200 endpoints need 31 s of CPU time in 8 s on three cores. In a profile of the earlier version, a quarter was raw sends of claim probes, pings and their answers.
+- **Not built:** a limit on dials that follows their completions when SYNs are unanswered, and socket calls off the engines' threads.
+
+## Firewall entries
 
 `tframe sim --hosts 1000 --cold` filled all 64,000 entries, although its pairs need 59,904. When both
 endpoints of a pair dial at once, the losing connection keeps an entry for 10 s.

@@ -39,3 +39,9 @@ the connection. The marks, the rationing, the search for a usable port and the o
 - **That new ports make the handling of `setuid` needless.** Every first dial would take a port of its own, and the 65th peer would stay on kernel TCP.
 - **That extra subflows retire promptly.** Only the four ports of its test had bounded them under a reconnect per second. Their drain now ends after 50 ms instead of 1 s.
 - **That this ends [the collision with masqueraded connections](bugs/masquerading-reuses-flow-tuple.md).** NAT avoids the entries of conntrack, and ignores sockets.
+
+## Results
+
+One of four ECMP paths drops every packet between a sender and 100 receivers. In one wall-clock run no session fell back and the longest stall was 0.03 s, against 2.84 s on kernel TCP.
+That includes [flow pings](leaving-a-failed-path.md); the ports' share was not measured apart. Behind a firewall that drops the SYNs of all reserved ports, a flow opens after one
+answered SYN: embedded, after `drop_capabilities`, without `CAP_BPF` and attached. An attached client is now also framed after `setuid` if its daemon lacks `CAP_CHOWN`.

@@ -33,3 +33,8 @@ None is built.
 | One send socket per engine | One period less per engine, also after SIGKILL |
 | Open the device only when a flow has carried some traffic | The only option that can reach 20 ms: a short process would stay on kernel TCP |
 | Pass the sockets to an unread Unix socket, so that a kernel worker releases them | Rejected. The process's packet sockets would outlive it |
+
+## Measured again
+
+`tframe ping -c 2 --interval-ms 0`, seven runs each on a busy machine: 119 to 215 ms embedded, 9 to 12 ms with `--tcp-only`, and 323 to 327 ms attached, which waits for the start delay.
+One grace period alone can exceed the target there, so a process that opens a packet socket cannot meet it. A short process should set `tcp_only`.

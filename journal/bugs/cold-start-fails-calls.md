@@ -1,4 +1,4 @@
-# Calls fail in a cold start on saturated cores (open)
+# Calls fail in a cold start on saturated cores
 
 **Found by** `test_cold_start_of_200_endpoints_on_three_cores`. [silent-connections.md](../silent-connections.md) has the earlier work, which took its failures from 39% to 4.8%.
 
@@ -19,7 +19,9 @@
 | A first probe allowance of 24 ms | 2 | 32,980, 44,125 | 1,751, 141 | 26,843, 14,777 |
 | That allowance and 1 dial | 3 | 48,309, 48,263, 40,728 | 79, 31, 8,400 | 1,306, 1,052, 6,558 |
 
-**Why it is open.** No setting ended the failures, and none was kept. The last does the least needless work, but a fixed limit of one dial would slow every start and recovery on hosts with spare CPU. A limit
+No setting ended the failures, and none was kept. The last does the least needless work, but a fixed limit of one dial would slow every start and recovery on hosts with spare CPU. A limit
 that follows the handshakes' duration was not tried. A prototype with a cheaper handshake (13 packets instead of 19, and announced probes) failed no call in most runs, but it replaces the wire format and the control plane.
 
-**Test.** That test is the expected failure. It saturates three cores, so only `checker/run full` and `benchmark` run it.
+**Fix.** [Timeouts that follow the delays of other connections](../cold-start.md#slow-networks). No call failed in three runs.
+
+**Test.** That test saturates three cores, so only `checker/run full` and `benchmark` run it.
