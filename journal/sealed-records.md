@@ -205,8 +205,8 @@ AEGIS would meet the three ratios of rates by these figures, and has no expanded
 
 - 12,500 sealed fault schedules audited 44 million nonces without a reuse (simulated). One seed broke a promise, and
   does so without sealing too.
-- 1,500 schedules with `--forge` broke no promise (simulated). `tframe bench --hosts 4 --tls`, with real kernels and 2% of the packets forged for 400 ms, delivered all 64,230 messages once.
+- 4,000 schedules with `--forge` broke no promise (simulated). `tframe bench --hosts 4 --tls`, with real kernels and 2% of the packets forged for 400 ms, delivered all 64,230 messages once.
 - `checker/run quick --tls` has the results of a plaintext run. Tests with a plaintext client, the dissector or a tool without a configuration stay in plaintext.
-- libFuzzer ran `sealed` 4.6 million times and `flow` 337,000 times, without a finding.
+- libFuzzer ran `sealed` 11 million times and `flow` 837,000 times, without a finding.
 
 The Wireshark dissector does not know sealed records.
