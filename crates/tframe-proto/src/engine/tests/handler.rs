@@ -143,3 +143,28 @@ fn receipts_of_replies_keep_up_when_request_records_are_full() {
     }
     assert_eq!(recorders[0].replies.len(), 200 * 128);
 }
+
+/// Another engine has reported the supersession, and this one has not yet read that hand-off.
+#[test]
+fn superseded_endpoint_delivers_nothing_that_arrives_later() {
+    for (length, receiver) in [(10, 1), (10, 0), (3000, 1), (3000, 0)] {
+        let mut pair = create_connected_pair();
+        let mut recorders: [Recorder; 2] = Default::default();
+        start_call(&mut pair, 1, &vec![0; length]);
+        for side in [1, 0] {
+            if side == receiver {
+                pair.engines[side].group.mark_superseded();
+            }
+            let (now, packets) = (pair.now, transmit_packets(&mut pair, 1 - side));
+            let packets = packets.iter().map(|packet| (&packet[..], true, u64::MAX));
+            let (engine, recorder) = (&mut pair.engines[side], &mut recorders[side]);
+            engine.handle_packets(now, packets, Some(&mut *recorder), || now);
+            while engine.dispatch_event(now, recorder) {}
+        }
+        assert_eq!(
+            (recorders[1].request_count, recorders[0].replies.len()),
+            (1 - receiver, 0),
+            "length = {length}, receiver = {receiver}"
+        );
+    }
+}
