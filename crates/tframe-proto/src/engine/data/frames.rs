@@ -306,6 +306,11 @@ impl Engine {
         data: &[u8],
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Option<()> {
+        // Another engine may have reported it, and this one stops only after its input.
+        if self.is_superseded() {
+            std::hint::cold_path();
+            return None;
+        }
         let subflow = self.data.subflows.get_steady_mut(index)?;
         let (id, ticket) = subflow.accept_message::<MAY_REPEAT>(
             now,
@@ -445,6 +450,7 @@ impl Engine {
             path.push_handshake_frame(Frame::Padding, PROBE_PADDING_BYTES);
         }
         if let Some(message) = message
+            && !self.group.is_superseded()
             && let Some((id, ticket)) = subflow.accept_message::<true>(
                 now,
                 (message.number, message.role),
