@@ -67,7 +67,7 @@ until a trial succeeds. Any success ends an exclusion, so a busy replica with ra
 **A refusal takes no budget.** 27 calls in two history runs still failed beside a live replica, and 12 in a repetition. Each of the listed ones had a single attempt that ended within
 3 ms, so the budget had refused its retry. That run had 58,566 refusals. While a caller is cut off, each call passes all its replicas, which spends the 5,000 retries
 of 2,000 calls/s in under a second. The balance then stays near zero for 10 s, because new deposits only replace those that expire. A refused attempt reaches no
-server, so a retry after it is now free, for a call's first 16 attempts. Charging by the health of the next replica instead would fail calls whenever all were excluded and one was live.
+server, so a retry after it is now free, for a call's first 16 attempts. The same seed then had no such call. Charging by the health of the next replica instead would fail calls whenever all were excluded and one was live.
 
 **What remains.** A fail-fast attempt that has been transmitted fails as `Unknown` after an outage of about 1 s, although waiting might
 have completed it. The engine has no mode that fails only what is certainly undelivered. A set of one replica therefore does not use fail-fast.
