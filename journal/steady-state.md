@@ -42,7 +42,19 @@ The code that a caller runs fell from 23 to 16 KB, and that of `open` from 41 to
 
 ## Result
 
-RESULTS
+**Both gates were missed.** `count_instructions.py` gives 3,660 instructions for a caller instead of 4,410, against 2,800, and 3,950 for a replier instead of 4,780. Its samples vary by up to 5%.
+The times are of three alternated runs on an idle AMD Zen 3. The first two rows differ only in this design, and both have the DPDK endpoint's full buffer reserve. The last has all other work up to a27ee74.
+
+| | `rate --device dpdk`: caller, million calls/s | Replier | Rig, six cores: held | Utilization | Short p99, µs |
+|---|---|---|---|---|---|
+| Before | 1.28, 1.08, 1.17 | 0.87, 1.22, 1.24 | 0 of 3 | 0.64, 0.78, 0.70 | Infinite, 253, infinite |
+| After | 1.24, 1.28, 1.39 | 1.23, 1.41, 1.42 | 3 of 3 | 0.80, 0.80, 0.80 | 146, 122, 194 |
+| f4fef28, on another machine | 0.86, 1.02, 1.33 | 1.16, 1.17, 1.22 | | | |
+| a27ee74, on that machine | 1.29, 1.26, 1.15 | 1.46, 1.29, 1.03 | 0 of 3 | 0.80, 0.80, 0.80 | 30,802, 152, 142 |
+
+The caller's median is 1.24 times that of f4fef28, against a gate of 1.6, and the ranges overlap. On a shared Zen 5 the ratio was 0.83 to 1.45 between runs. Which condition the last row's runs broke was not recorded.
+With eight cores that commit held in two of three runs, at a p99 of 138, 117 and 102 µs. Five cores held in no run, before or after: half of the samples of one such run were empty passes, so the engines were unevenly loaded.
+With two peers and 64 calls each, `rate` made 2.4 to 3.1 million calls a second on the Zen 5, and 2.3 to 2.6 before.
 
 ## What failed
 
@@ -67,7 +79,7 @@ RESULTS
 | Header, acknowledgment and estimators | 520 |
 | The reply, its call and its receipt | 370 |
 
-The first three rows are 1,700, so the gate leaves the engine 1,100 of its 1,900. These were not built:
+The first three rows are 1,700, so the gate leaves the engine 1,100 instead of its 1,900. These were not built:
 
 | Idea | At most | Why not |
 |---|---|---|
