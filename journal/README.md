@@ -110,6 +110,8 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Making a wall-clock benchmark trustworthy](bench-method.md)
 - [How strong are the baselines?](baselines.md)
 - [The rig: one host against many peer engines](rig.md)
+- [Why the prototype held on six cores and the product did not](host-memory.md)
+- [100 Gb/s in the simulator](fast-links.md)
 - [The emulator as a vhost-user back end](vhost-emulator.md)
 - [Dividing the wall-clock emulator among threads](emulator-threads.md)
 - [The virtual-time driver](simulator.md)
