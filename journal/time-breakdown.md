@@ -95,3 +95,7 @@ of the logged causes, 214 were "the framed handshake is slow and gets no answer"
 **Promises.** A further run of 14 s at 500 calls a second had TLS, five kills with restarts and five pauses of 2 s. `tframe fleet merge` and the outside checker found no loss, duplicate, corruption, stale delivery or false
 outcome in its 3,364,391 calls, of which 4.5% failed. **Both report 293 outcomes that came over 1 s after their timeout**, on two machines whose loop stood for 150 to 400 ms at a time for several seconds. The cause was
 [a limit on the timers of a pass](bugs/late-poll-reports-few-timeouts.md). The other runs' records were not checked.
+
+## On 500 machines again
+
+**Question.** Do late timers and timeouts that ignore a slow network explain the failures and fallbacks above, and does the lease explain the rest? 48 stalling processes on one machine reproduced only a part of them.
