@@ -99,3 +99,21 @@ outcome in its 3,364,391 calls, of which 4.5% failed. **Both report 293 outcomes
 ## On 500 machines again
 
 **Question.** Do late timers and timeouts that ignore a slow network explain the failures and fallbacks above, and does the lease explain the rest? 48 stalling processes on one machine reproduced only a part of them.
+
+c11df593 has both fixes, and flows on any port. The machines and the commands were as above, with one run for each column. The hypervisor took 13 to 31% of a core, and more during our phases than during the baseline's.
+
+| Calls per second and machine | 250 | 1,000 | 1,000, `lease_ms = 1500` | 1,000 with TLS | `tcp-tuned`, 250 | `tcp-tuned`, 1,000 |
+|---|---|---|---|---|---|---|
+| Calls | 992,686 | 3,939,451 | 3,951,718 | 3,903,897 | 625,866 | 2,497,595 |
+| **Failed**; before | 0.23%; 0.4 | **1.3%**; 2.9 | 0.25% | **4.0%**; 8.5 | 0 | **10 calls** |
+| Session ends that used TCP; before | 4; 6,137 | 483; 52,842 | 237 | 62; 113,794 | | |
+| Short round trip, ms: p50; p99 | 6.3; 422 | 33; infinite | 20; 921 | 51; infinite | 3.3; 78 | 5.3; 371 |
+| Last outcome on half of the machines; 90%; the last, s. The limit is 8.0 | 8.3; 9.3; 10.8 | 10.8; 11.0; 11.3 | 8.4; 8.7; 9.2 | 10.9; 11.0; 11.9 | | |
+
+The baseline's calls again exclude the first 3 s, which are the cold start, so its failures are not comparable in full.
+
+**Answer.** The needless fallbacks are gone, and the lease causes four fifths of the remaining failures: a message is not delivered while its round trip exceeds 300 ms. The latency is still
+several times TCP's, and the tunnel's cost is per packet: an endpoint sent 2.4 segments for each message.
+
+**Promises.** With TLS, five kills with restarts and five pauses of 2 s, `tframe fleet merge` found no broken promise in 2,962,952 calls, and no late outcome. 0.9% failed. An incast of 200 senders
+with TLS failed none of 1,600 calls. Partitions were not run.
