@@ -63,3 +63,15 @@ Two cores of a Zen 3 guest, with four rigs side by side. They carry 561,000 mess
 | 8, from 300 µs of backlog; 2 segments | 526, 606, 506 | 4.5, 3.5, 3.0 | 0, 3, 58 |
 
 A switch's marks must not shrink a window that far, because long messages may cause them. So the floor is two segments only behind a queue of 300 µs.
+
+Later runs, on a machine with a load average above 100, did not confirm the gain. At 1.6 times the capacity, one run each, marks cut the drops from 96,000 to 33,000, but delivered 4.7 million messages against 5.6 without them.
+Also shrinking the marking engine's own window gained nothing there. A stall of 20 ms at 10 Gb/s on two cores refused nothing in three of three runs.
+
+## What stands in the way
+
+- **The rig's bytes.** It keeps its message rate but only 0.7 to 0.9 of its bytes, against 0.9. Short messages come first, and cost a core several times more per byte.
+- **The rig's own sends.** Input precedes the application while its open sends grow, so its open-loop schedule falls behind by 0.3 to 2 s instead of being refused. Without that rule the ring overflows.
+- **Ten times an engine's capacity** (simulated). Goodput holds, but accepted messages take 3.4 s from their scheduled time, and the ring drops 25,000 packets. It is untraced; the application shares the core, and is probably late as on the rig.
+- **The start of an overload.** A rate needs two samples of eight receipts. With 200 senders that takes 30 ms, in which ten times the capacity queues 450 ms.
+- **Replies have no admission.** They count at their caller, through the receipts that they carry. A request that was confirmed before its reply leaves only the budgets.
+- **Long messages on a link** keep [their own rules](overload.md#long-messages), and so does a [window below one packet](overload.md#a-window-below-one-packet). Their known issues remain.

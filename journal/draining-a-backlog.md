@@ -39,7 +39,8 @@ It had three causes, of which pacing removed none at first. The figures are the 
 | A moved message starts the pacing by itself | No drop, but 2,179 µs for a rack of four on 16 hosts: several engines moved their messages at once, and saturated one |
 | They move at 250,000 a second, unless their timeout is near | 49 µs in that case |
 
-Restarts on 128 hosts are unmeasured: each attempt ran out of time. A pause there gave 33 µs.
+On 128 hosts (23596b01, one run each), a host's restart gave 30 µs, a rack's 128 µs and a pause 33 µs, with no switch drop. After the rack's restart one session fell back, which is untraced. In both restarts
+over 1% of the victims' messages were still late after 100 ms, because a backlog of 0.4 s is paced for up to a second.
 
 Two failed steps. Moving the messages through the engine's own hand-off queue looked like a busy loop, and the rate then depended on the length of a pass. And a single engine remembered no cancellation, because it had never had
 a send between subflows; the fault simulator found a cancelled call that was delivered.

@@ -182,7 +182,7 @@ pub trait Responder {
     fn handle_refusal(&mut self);
 
     /// Records that an accepted send, call or reply failed.
-    fn handle_failure(&mut self);
+    fn handle_failure(&mut self, reason: FailureReason, delivery: Delivery);
 }
 
 /// One core's share of a host's transport. No method blocks, except `wait`.
@@ -243,7 +243,9 @@ pub trait Transport: Send {
                     }
                 }
                 Event::Confirmed { .. } => {}
-                Event::Failed { .. } => responder.handle_failure(),
+                Event::Failed {
+                    reason, delivery, ..
+                } => responder.handle_failure(reason, delivery),
             }
         }
     }

@@ -5,13 +5,12 @@ use itertools::iproduct;
 use tframe_fabric::{BlockRule, NetworkConfig, Scope};
 use tframe_proto::Nanos;
 
-use super::{Case, Figure, ScenarioOptions, create_row};
+use super::{Case, Figure, MAX_ACCEPTED_WAIT_MS, ScenarioOptions, create_row};
 use crate::report::Interval;
 use crate::sim::{MILLISECOND, SECOND, SimReport};
 use crate::workload::{TraceRow, get_load_bytes};
 
 const NORMAL_LOAD: f64 = 0.8;
-const MAX_ACCEPTED_WAIT_MS: f64 = 200.0;
 /// Blocked framing falls back in this time.
 const OVERLOAD_START_NS: Nanos = SECOND;
 

@@ -13,7 +13,7 @@ use super::{Case, Figure, ScenarioOptions};
 use crate::sim::endpoint::Control;
 use crate::sim::impact::Victims;
 use crate::sim::{MILLISECOND, SimReport, Simulation};
-use crate::workload::{Arrival, TraceRow, derive_seed};
+use crate::workload::derive_seed;
 
 const FAULT_NS: Nanos = 30 * MILLISECOND;
 /// The traffic continues for this long after the victims can recover.
@@ -200,20 +200,7 @@ fn create_server_case(options: &ScenarioOptions) -> Result<Case> {
     );
     let mut simulation =
         options.create_lanmark(NetworkConfig::default(), host_count, 0.8, interval_ms)?;
-    let lanmark = &simulation.workloads[0].1;
-    let create_row = |arrival: Arrival, source, destination| TraceRow {
-        time_ns: arrival.time_ns,
-        source,
-        destination,
-        request_bytes: arrival.request_bytes,
-        reply_bytes: arrival.reply_bytes,
-    };
-    let outgoing =
-        (lanmark.create_schedule(0)).map(|arrival| create_row(arrival, 0, arrival.destination));
-    // The destinations of endpoint 1 have the distribution of endpoint 0's sources.
-    let incoming = (lanmark.create_schedule(1))
-        .map(|arrival| create_row(arrival, arrival.destination.max(1), 0));
-    simulation.workloads[0].1 = simulation.create_replay(outgoing.chain(incoming).collect());
+    simulation.keep_traffic_of_first_host();
     simulation.victims = Some(Victims::Hosts(0..1));
     simulation.core_stall = Some((0, FAULT_NS..end_ns));
     Ok(Case::new("server-stall", simulation, move |report| {

@@ -2,9 +2,11 @@
 
 use anyhow::Result;
 use itertools::iproduct;
-use tframe_fabric::{BlockRule, Change, FaultConfig, NetworkConfig, PartitionRule, Scope};
+use tframe_fabric::{
+    BlockRule, Change, DropReason, FaultConfig, NetworkConfig, PartitionRule, Scope,
+};
 
-use super::{Case, Figure, ScenarioOptions, create_row};
+use super::{Case, Figure, MAX_ACCEPTED_WAIT_MS, ScenarioOptions, create_row};
 use crate::sim::endpoint::Control;
 use crate::sim::{MILLISECOND, SECOND, SimReport};
 use crate::workload::{Parameters, Workload, WorkloadName, derive_seed};
@@ -12,6 +14,8 @@ use crate::workload::{Parameters, Workload, WorkloadName, derive_seed};
 const FAULT_MS: u64 = 100;
 const FAULT_NS: u64 = FAULT_MS * MILLISECOND;
 const OVERLOAD_MS: u64 = 100;
+/// What one engine at the default costs carries of `lanmark` without a backlog: 80% of 10 Gb/s.
+const ENGINE_GBPS: f64 = 8.0;
 
 /// Three racks. The small network is 25 times slower, and so is its latency target.
 fn create_racks(options: &ScenarioOptions) -> (NetworkConfig, u32, f64) {
@@ -167,5 +171,48 @@ pub(super) fn create_overload_cases(options: &ScenarioOptions) -> Result<Vec<Cas
         ["load-150", "stalled-reader", "dead-peer"]
     )
     .map(create_case)
+    .chain(
+        (options.choose_scale(&[16][..], &[16, 24]).iter())
+            .map(|&gbps| create_engine_case(options, gbps)),
+    )
     .collect()
+}
+
+/// One engine, whose capacity is `ENGINE_GBPS`, has 80% of `link_gbps` to and from its peers.
+fn create_engine_case(options: &ScenarioOptions, link_gbps: u32) -> Result<Case> {
+    let (host_count, interval_ms) = options.choose_scale((40, (200, 400)), (200, (500, 1000)));
+    let mut options = options.clone();
+    options.sim.engines = Some(1);
+    let network = NetworkConfig {
+        link_gbps: link_gbps.into(),
+        ..NetworkConfig::default()
+    };
+    let mut simulation = options.create_lanmark(network, host_count, 0.8, interval_ms)?;
+    simulation.keep_traffic_of_first_host();
+    Ok(Case::new(
+        format!("engine-{link_gbps}-gbps"),
+        simulation,
+        move |report| {
+            let measurements = &report.common.measurements;
+            let gbps = measurements.link_utilization * f64::from(host_count * link_gbps) / 2.0;
+            let waits = measurements
+                .timeline
+                .iter()
+                .filter(|interval| interval.start_ms >= interval_ms.0 as f64);
+            let wait_us = waits
+                .map(|interval| interval.delivered_short_p99_us)
+                .fold(0.0, f64::max);
+            let drop_count = report.network.get_drops(DropReason::RxQueueFull);
+            vec![
+                Figure::new("delivered in each direction, Gb/s", gbps)
+                    .require_min(0.9 * ENGINE_GBPS),
+                Figure::new("accepted short p99 at its worst, ms", wait_us / 1e3)
+                    .require_max(MAX_ACCEPTED_WAIT_MS),
+                Figure::from_count("refused", measurements.messages.refused).require_min(1.0),
+                Figure::from_count("failed", measurements.messages.failed).require_max(0.0),
+                Figure::from_count("drops at a full receive queue", drop_count.packets)
+                    .require_max(0.0),
+            ]
+        },
+    ))
 }
