@@ -49,6 +49,8 @@ called more. Each round also cost a frame per message, because replies split the
 
 **A wrong guess:** that the backlog of an outage needed no exemption, because it does not grow. Messages that move from a dead subflow arrive at 250,000 a second and leave at a paced rate, and 5,674 new ones were refused behind them.
 
+**Another:** that one state of overload would do for all timeouts. The history check showed sends with 4 s being refused, probably after one with a short timeout. Refusals now extend only to messages that may wait about as long as the one that started them.
+
 ## The rig
 
 Two cores of a Zen 3 guest, with four rigs side by side. They carry 561,000 messages a second and 4.5 to 5.4 Gb/s without refusals, and not 640,000. The offer is 960,000 a second. Three runs each, second half of 4 s:

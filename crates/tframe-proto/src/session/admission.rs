@@ -51,6 +51,9 @@ struct Estimate {
     pause_at: Nanos,
     /// The end of the overload for short and for long messages.
     overloaded_until: [Nanos; 2],
+    /// For each, the longest `compute_max_wait` of a message that has started refusals. One that may wait much longer
+    /// keeps its own threshold.
+    exceeded_wait_ns: [Nanos; 2],
     /// Until this time, the messages wait for an application that has dequeued them, and not in a queue.
     deferred_until: Nanos,
 }
@@ -135,14 +138,19 @@ impl Admission {
             estimate.update_rate(sample, elapsed_ns, self.is_overloaded);
             estimate.begin_sample(now, self.queued_count, target_ns);
         }
-        let limit = if now < estimate.overloaded_until[usize::from(is_long)] {
-            estimate.count_served(target_ns) + EXTRA_COUNT
-        } else {
-            estimate.compute_threshold(now, timeout_ns, is_long, transit_ns)
+        let (class, max_wait_ns) = (usize::from(is_long), compute_max_wait(timeout_ns, is_long));
+        let is_limited = now < estimate.overloaded_until[class]
+            && max_wait_ns - max_wait_ns / 5 <= estimate.exceeded_wait_ns[class];
+        let limit = match is_limited {
+            true => estimate.count_served(target_ns) + EXTRA_COUNT,
+            false => estimate.compute_threshold(now, timeout_ns, max_wait_ns, transit_ns),
         };
         let is_admitted = (self.queued_count as f32) < limit;
         if !is_admitted {
-            estimate.overloaded_until[usize::from(is_long)] = now + MIN_OVERLOAD_NS;
+            estimate.overloaded_until[class] = now + MIN_OVERLOAD_NS;
+            if !is_limited {
+                estimate.exceeded_wait_ns[class] = max_wait_ns;
+            }
         }
         self.is_overloaded = estimate.overloaded_until.iter().any(|&time| now < time);
         // A queue that has emptied far below its limit ends the overload, so that the next burst is accepted.
@@ -152,6 +160,14 @@ impl Admission {
             self.restart();
         }
         is_admitted
+    }
+}
+
+/// Returns the wait beyond which a growing queue refuses a message with `timeout_ns`.
+fn compute_max_wait(timeout_ns: Nanos, is_long: bool) -> Nanos {
+    match is_long {
+        true => timeout_ns / 2,
+        false => (timeout_ns / TIMEOUT_DIVISOR).max(OVERLOAD_DELAY_NS.min(timeout_ns / 2)),
     }
 }
 
@@ -185,7 +201,7 @@ impl Estimate {
         &self,
         now: Nanos,
         timeout_ns: Nanos,
-        is_long: bool,
+        max_wait_ns: Nanos,
         transit_ns: Nanos,
     ) -> f32 {
         if self.standing_sample_count < INITIAL_SAMPLE_COUNT
@@ -193,14 +209,37 @@ impl Estimate {
         {
             return f32::INFINITY;
         }
-        let max_wait_ns = match is_long {
-            true => timeout_ns / 2,
-            false => (timeout_ns / TIMEOUT_DIVISOR).max(OVERLOAD_DELAY_NS.min(timeout_ns / 2)),
-        };
         self.count_served(max_wait_ns + transit_ns)
             .max(GROWTH_FACTOR * self.initial_count as f32)
             // Beyond this, messages expire instead of making the queue grow.
             .min(self.count_served(timeout_ns / 4 * 3 + transit_ns))
             .max(MIN_MEASURED_COUNT as f32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MILLISECOND, SECOND};
+
+    #[test]
+    fn refusal_of_a_short_timeout_refuses_no_message_with_a_long_one() {
+        for is_long in [false, true] {
+            let mut admission = Admission::default();
+            let timeouts = [40 * MILLISECOND, 5 * SECOND];
+            let mut refused_counts = [0; 2];
+            // Per step: one receipt, one message with the short timeout, and in every second step one with the long.
+            for step in 1..10_000 {
+                for index in 0..=step as usize % 2 {
+                    let now = step * MILLISECOND / 10;
+                    let is_admitted = admission.admit_message(now, timeouts[index], is_long, || 0);
+                    admission.add_message(is_admitted);
+                    refused_counts[index] += u32::from(!is_admitted);
+                }
+                admission.confirm_message(admission.queued_count > 0);
+            }
+            assert!(refused_counts[0] > 4000, "{refused_counts:?}");
+            assert_eq!(refused_counts[1], 0, "is_long = {is_long}");
+        }
     }
 }
