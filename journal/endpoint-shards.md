@@ -1,8 +1,8 @@
 # An `Endpoint` on many threads
 
 The target is the rig's full rate through `--interface tokio --cores 10`: six engines and four workers at 25 Gb/s, with a
-p99 of 150 µs. **It is missed.** No run held at any rate. The workers saturate near 400,000 calls and as many requests per
-second, which is 10 Gb/s. All rig figures are wall-clock, for 1.5 s, on a 32-core Zen 3 virtual machine.
+p99 of 150 µs. **It is missed.** It holds at 10 Gb/s, and the workers saturate between 450,000 and 560,000 calls and as many
+requests per second. All rig figures are wall-clock, for 1.5 to 3 s, on 32-core Zen 3 virtual machines.
 
 ## The problem
 
@@ -47,21 +47,54 @@ because a rarely submitting thread leaves its completions to the timeout. At 300
 Three changes have no measurement of their own: the priority of input, the prefetch across engines, which followed the last
 run, and the rig's making each call inside its task.
 
+## The least that it could cost
+
+These vCPUs float over two chiplets, and a line that another one has written takes 200 ns. A microbenchmark wrote entries of 696 bytes to six queues, with a polling
+reader on another chiplet (Zen 5; eleven rounds in which both threads stayed apart):
+
+| The writer | ns per entry |
+|---|---|
+| Writes, publishes and fences | 140 to 290 |
+| Prefetches 3 KiB ahead, as the queues did | 155 to 265 |
+| Publishes six queues with one fence | 100 to 285 |
+| Prefetches the entry's own lines and the position, 200 ns earlier | 20 to 180; mostly under 110 |
+
+Prefetching ahead gains nothing, probably because the reader's hardware prefetcher takes those lines back. Batching gains nothing either: a line costs about 15 ns however
+many overlap. A pair moves four payloads and about 50 lines, which is 0.75 µs of the worker if no other work hides it. With seven locks, about 20 reference counts and three clock readings, the handle
+could cost about 1.2 µs. But the rest of a worker's pair takes 3.3 µs or more: 1.7 in tokio and the allocator, whose task ids and task list all workers write, 1 in the generator and its checks, and 0.6 in
+the kernel's wake-ups. **Four workers would be over 80% busy with a free handle.**
+
+An engine on each worker was estimated again, and not built: 5 µs of engine, those 3.3, 1.2 for a local handle and 1 for the [hand-offs](handoff-rings.md) also exceed ten cores.
+
+## Second round
+
+| Change | Result |
+|---|---|
+| A tokio task for each shard, which polls between its thread's other tasks while the engines wait 200 µs instead of 16 (6174b5f) | **Removed.** Utilization at 15 Gb/s: 0.64 and 0.58 against 0.69 and 0.75 without it; once a stolen task ended, 0.64 and 0.63 against 0.59 and 0.65. p99 at 10 Gb/s: 218 against 520 µs; then 28,967 and 2,458 against 208 and 174. In a closed loop, 467 to 531 thousand calls/s against 500 to 521 |
+| Queues of 64 KiB instead of 1 MiB, mapped ahead of the load | Kept for their memory and page faults. No gain in rate: 0.64 against 0.73, one run each |
+| Entries are staged while their lines arrive, and a submission prefetches what the next one reads | Kept on the microbenchmark's evidence. No gain on the rig: 0.58 against 0.63 without staging, one run each |
+| Messages stay in a shard for 400 µs instead of 100 | Not measured alone |
+| Watchers of cancellations have a table for each thread, and a filter in front of the recent cancellations | Removes three acquisitions of an endpoint-wide lock per pending handler. The rig has no such handler, so it is unmeasured |
+| Shards from the start instead of a loan, with six workers in a closed loop | Not adopted: 500 to 521 thousand calls/s against 389 to 413, at 13.7 µs of CPU against 11.6 |
+
+Runs of one binary differ by 0.16 at 15 Gb/s, so only the first row's p99 says much. The guess that failed: that the engines' takeovers and the stalls of publication were most of the cost.
+
 ## What stands in the way
 
-The workers' time at 12 Gb/s, from `perf`:
+A worker's time per pair at 15 Gb/s, from `perf`, with the polling task:
 
-| Part | Share |
+| Part | ns |
 |---|---|
-| Reading completions | About 25% |
-| Submitting | 9% |
-| Dequeuing, and polling calls | 12% |
-| The generator and its checks | About 18% |
-| Tokio and the allocator | About 14% |
+| Reading completions, with their decoding and polls | 1,320, of which 250 are the reference count of the sender's identity |
+| Submitting | 930 |
+| Copies | 650 |
+| Dequeuing, and polling calls | 580 |
+| Tokio and the allocator | About 1,700 |
+| The generator and its checks | About 1,000 |
+| Clock readings; wake-ups in the kernel | 340; 490 |
 
-So the handle takes about 4 µs a pair, three times the estimate. Each queue holds about one entry when it is read, so no miss is
-shared by a batch. The next steps are one completion queue per thread instead of per engine and thread, and longer polling intervals.
-The engines spend 12% on commands and 7% on serving shards. A pending handler in `serve` still takes one lock of the whole endpoint.
+No line has more than 4%. The locks of a shard, which only its thread should take, miss the cache: a worker that has run its own tasks steals before it resumes one that has yielded, so tasks keep moving
+after their reply has been read. Eight engines and eight workers reach only 0.60 of 25 Gb/s. The next steps are slots that a stolen task can read without its shard's lock, and replies without a reference count on the identity.
 
 ## Against tokio TCP
 
@@ -81,3 +114,14 @@ above 7%. A free handle would therefore reach only about 0.65.
 At 1,000 calls/s we expected the CPU to follow the wake-ups. The 8 ms receipts cut those from 3,300 a second to 2,430,
 against TCP's 2,350, and `epoll_pwait` fell from 5,500 to 1,700. The CPU hardly moved, which is not explained. Each side still makes
 two `ppoll` calls for the host's policy after 1 ms of silence, and runs far more cold code than TCP's 20 lines.
+
+On a quiet machine, two runs of the suite gave 0.65 and 0.58 of TCP's calls per CPU second with one busy peer, 0.43 and 0.50 with three, and 1.25 and 1.41 times its CPU at 1,000 calls/s. The first
+run was profiled:
+
+| µs per call | tframe: kernel | User | TCP: kernel | User |
+|---|---|---|---|---|
+| 1,000 calls/s | 138 | 71 | 131 | 34 |
+| One busy peer | 1.8 | 2.6 | 2.2 | 0.65 |
+
+So at light load the system calls are not the difference, and merging the two `ppoll` calls would gain at most 3%. It is cold code, in which no function has 2%. With one busy peer the user time
+would have to fall by a third, and the whole handle is a third of it.

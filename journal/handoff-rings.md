@@ -12,14 +12,14 @@ clone of its sender's identity, two reference counts that two cores change.
 | A ring of whole batches, and one that returns them | Not built. One more dependent cache miss, and the memory of each pair follows its largest backlog |
 | **Rings for packets, sends and outcomes, beside the locked queue** (kept) | See below |
 
-- Each pair of engines opens an `rtrb` ring of 32 hand-offs and 16 KiB at its first use. A writer uses it only while the locked queue is empty, so a
+- Each pair of engines opens an `rtrb` ring of 24 KiB at its first use. A writer uses it only while the locked queue is empty, so a
   full ring or a rare hand-off keeps its order. Under a backlog everything takes the lock, in large batches.
 - An engine that polls says so, and is not woken.
 - A reply travels as bytes. Both ends keep the same table of senders, and a handler borrows the reply.
 
-## Result
+## First result
 
-**The gate is missed.** Wall-clock rig, eight Zen 3 cores, `--submit any`, three alternated runs of 2 s. The second row also has later receipts and
+Wall-clock rig, eight Zen 3 cores, `--submit any`, three alternated runs of 2 s. The second row also has later receipts and
 the [estimate of the ring's delay](saturated-engine.md) that was then removed, so the rings' own gain is unknown.
 
 | | Utilization | Short p50, µs | Refused |
@@ -30,3 +30,28 @@ the [estimate of the ring's delay](saturated-engine.md) that was then removed, s
 These cores have little time to spare with `--submit owner`. In a profile of a saturated run the hand-off functions took 11% of the time, and copies 12% against
 9% without hand-offs: each payload crosses cores once more, and cores of different chiplets share no cache. No lock shows in it. Saturated engines
 fill the rings, so most hand-offs of those runs probably took the locked queue. What would remove the cost is sending on the calling core, with a flow for each core.
+
+## Why it cost a third of the capacity
+
+The hand-off functions take about a tenth of the time. The rest was a collapse. An engine that fell behind read one batch of packets per pass, but ran every send that the other seven had passed to it. So it
+kept making calls at the offered rate while their replies overflowed its receive ring: its passes lasted 1 to 85 ms while the others' lasted 0.2. With `--submit owner` the engine's own thread is
+late instead, and the driver puts input first.
+
+Now a pass that has left packets in the device runs eight such sends, and later passes 64 until none waits. No fact says when to stop deferring, and a deferred send's timeout is not checked, so the limit is 100 ms.
+A run ends only before a send, which keeps a [repeated cancellation](cancellation-order.md) directly behind its send. The rest of the queue waits too; letting replies pass would need a second copy of each deferred send.
+
+The ring also changed. A pass's hand-offs and their bytes are one chunk of 192-byte slots, so they change one position instead of two each. The reader loads all positions without a branch, and the
+writer fences once for all rings. It prefetches slots when it posts, because [prefetching ahead fails](endpoint-shards.md#the-least-that-it-could-cost). These changes have no measurement of their own.
+
+Eight Zen 3 cores at 25 Gb/s, for 2 to 4 s:
+
+| Code | Utilization | Refused, thousands |
+|---|---|---|
+| The new ring, without deferral | 0.48; 0.46 | 1,576; 759 |
+| With deferral, beside the second of those | 0.84, while it drained the backlog of its start; the last slices had a p99 of 170 µs | 7 |
+| The same after other changes, alternated with `owner`, which held each time at a p99 of 90 to 142 µs | 0.76; 0.54; 0.67 | 5; 1,007; 462 |
+
+At 20 and 17 Gb/s it held, with a p99 of 182 and 130 µs, one run each. Without deferral 20 Gb/s had collapsed to 0.71.
+
+**What stands in the way.** A hand-off still waits for three transfers of 200 ns in sequence: the writer's position, the reader's load of it, and the slots. A call has 1.75 hand-offs, and most batches hold one.
+That leaves no capacity for the backlog that forms before the balancer has spread the peers, and once sends are 100 ms old they displace input again.

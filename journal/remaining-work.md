@@ -23,7 +23,7 @@ The [known issues](../docs/known-issues.md) list the open bugs with their tests.
 | Connections | A handshake's system calls and signatures off busy engines, and dials admitted by completions. Any port for a flow. A setting for the lease. A short process that lives 20 ms instead of 200 | [handshake.md](handshake.md), [process-lifetime.md](process-lifetime.md) |
 | Overload | The README's server under 60 senders, busy loops, and fallback | [overload.md](overload.md) |
 | Latency at scale | 25 µs; three cores, 90% load, interrupt moderation and 100 Gb/s do not keep up; costs validated against `bench`; new workloads; fewer mechanisms | [steady-state-latency.md](steady-state-latency.md) |
-| Client | The rig's full rate through tokio, of which [four workers carry 40%](endpoint-shards.md). CPU at 1,000 calls/s, with few busy peers and beside long messages. One dequeue for both back ends. The daemon's rates and shared schedule | [direct-endpoint.md](direct-endpoint.md) |
+| Client | The rig's full rate through tokio, of which [four workers carry half](endpoint-shards.md). CPU at 1,000 calls/s, with few busy peers and beside long messages. One dequeue for both back ends. The daemon's rates and shared schedule | [direct-endpoint.md](direct-endpoint.md) |
 | Deployment | The packet device opens before readiness only with `--address`. `tcp_only` accepts framing settings | [deployment.md](deployment.md) |
 | Loss recovery | Behind a firewall that queues out-of-order segments, 0.1% loss at 500,000 messages/s can still get a few sends refused (simulated) | [The cause](bugs/queueing-firewall-refuses-short-messages.md) |
 | Not started | Python; the run on 1,000 machines; measuring the figures of `docs/performance.md` again on loss, capacity, slow simulated links, services and eRPC | |
