@@ -75,9 +75,11 @@ An engine on each worker was estimated again, and not built: 5 µs of engine, th
 | Entries are staged while their lines arrive, and a submission prefetches what the next one reads | Kept on the microbenchmark's evidence. No gain on the rig: 0.58 against 0.63 without staging, one run each |
 | Messages stay in a shard for 400 µs instead of 100 | Not measured alone |
 | Watchers of cancellations have a table for each thread, and a filter in front of the recent cancellations | Removes three acquisitions of an endpoint-wide lock per pending handler. The rig has no such handler, so it is unmeasured |
+| Five engines and five workers instead of six and four | 0.72, 0.79 and 0.69 at 15 Gb/s against 0.58 to 0.75, each with refusals. The rig keeps six and four |
 | Shards from the start instead of a loan, with six workers in a closed loop | Not adopted: 500 to 521 thousand calls/s against 389 to 413, at 13.7 µs of CPU against 11.6 |
 
-Runs of one binary differ by 0.16 at 15 Gb/s, so only the first row's p99 says much. The guess that failed: that the engines' takeovers and the stalls of publication were most of the cost.
+The final code held at 10 Gb/s with a p99 of 181 µs, and reached 0.60 of 15 and 0.36 of 25 Gb/s, in one run each. That is about the earlier saturation rate.
+Runs without the polling task range from 0.59 to 0.75 at 15 Gb/s, so only the first row's p99 says much. The guess that failed: that the engines' takeovers and the stalls of publication were most of the cost.
 
 ## What stands in the way
 

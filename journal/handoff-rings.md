@@ -33,7 +33,7 @@ fill the rings, so most hand-offs of those runs probably took the locked queue. 
 
 ## Why it cost a third of the capacity
 
-The hand-off functions take about a tenth of the time. The rest was a collapse. An engine that fell behind read one batch of packets per pass, but ran every send that the other seven had passed to it. So it
+The hand-off functions take about a tenth of the time. The rest was the collapse of an overloaded engine. An engine that fell behind read one batch of packets per pass, but ran every send that the other seven had passed to it. So it
 kept making calls at the offered rate while their replies overflowed its receive ring: its passes lasted 1 to 85 ms while the others' lasted 0.2. With `--submit owner` the engine's own thread is
 late instead, and the driver puts input first.
 
@@ -53,5 +53,16 @@ Eight Zen 3 cores at 25 Gb/s, for 2 to 4 s:
 
 At 20 and 17 Gb/s it held, with a p99 of 182 and 130 µs, one run each. Without deferral 20 Gb/s had collapsed to 0.71.
 
+Those runs were overloaded, partly because each handed-off send ended its session's [steady state](steady-state.md). With that fixed, three alternated runs of 3 s, the first disturbed by the hypervisor:
+
+| | Utilization | Short p50, µs | Short p99, µs | Refused |
+|---|---|---|---|---|
+| With deferral | 0.79, 0.80, 0.80 | 97, 40, 32 | 30,147; 248; 171 | 1,856; 0; 161 |
+| Without | 0.80, 0.80, 0.80 | 47, 30, 35 | 2,949; 138; 173 | 0; 0; 13,127 |
+| `owner`, one run | 0.80 | 20 | 96 | 0 |
+
+**The gate is missed:** one run of three held, and the p99 is at best 1.8 times that of `owner` against a limit of 1.25. Deferral gains nothing here, and may cost latency. It stays for the overloaded case,
+on the evidence of one pair of runs. It starts at the first full batch of packets; starting after four, as the driver's own rule does, is the next thing to measure.
+
 **What stands in the way.** A hand-off still waits for three transfers of 200 ns in sequence: the writer's position, the reader's load of it, and the slots. A call has 1.75 hand-offs, and most batches hold one.
-That leaves no capacity for the backlog that forms before the balancer has spread the peers, and once sends are 100 ms old they displace input again.
+Each also waits for the end of one engine's pass and for the next pass of another, and a saturated engine delays the replies of its own calls to every peer.
