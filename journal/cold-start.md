@@ -36,6 +36,10 @@ At 1 Mb/s, 0.5% loss and 25 calls/s, failures fell from 1,403 of 5,500 to 252 an
 | 23596b0 | 33,619; 41,543; 42,258 | 1,077; 845; 210 | 0; 6; 0 | 19,158; 26,900; 19,210 | 4.8; 3.9; 3.6 |
 | c11df59 | 44,247; 47,595; 42,567 | 0; 0; 0 | 0; 0; 0 | 10,380; 8,280; 10,302 | 2.4; 1.4; 2.7 |
 
+**A cost.** With 90 senders on a 5 Mb/s link, extended handshakes lowered the goodput of a later overload from 0.73–0.75 to 0.53–0.74 (simulated, five seeds). Probably the redials had given those flows
+[the high first estimates](handshake.md#a-wrong-guess-about-the-first-round-trip) that keep their probes from collapsing the link. Since c11df59, late hellos alone therefore neither extend a handshake nor stop flow pings, which gives 0.740 to 0.746.
+The simulator's kernel reports no round trip, so **this hides the cost there, and a real kernel on such a link may still have it**.
+
 ## What stands in the way
 
 - **The lease.** The remaining failures are timeouts of connected pairs, whose round trip exceeds 300 ms. With [`lease_ms = 1500`](bugs/round-trip-exceeds-lease.md), the 252 failures above became 10. At 2 Mb/s about 1% still fail.

@@ -28,7 +28,8 @@ pub enum RoundTrip {
 pub struct DelayMonitor {
     score: u8,
     max_rtt_ns: Nanos,
-    /// When both lapse.
+    has_slow_kernel_sample: bool,
+    /// When these lapse.
     expires_at: Nanos,
     slow_until: Nanos,
 }
@@ -44,6 +45,7 @@ impl DelayMonitor {
         }
         self.score = (self.score + kind as u8).min(2 * SLOW_SCORE);
         self.max_rtt_ns = self.max_rtt_ns.max(rtt_ns);
+        self.has_slow_kernel_sample |= !matches!(kind, RoundTrip::Hello);
         self.expires_at = now + HANDSHAKE_TIMEOUT_NS;
         if self.score >= SLOW_SCORE {
             self.slow_until = self.expires_at;
@@ -52,6 +54,11 @@ impl DelayMonitor {
 
     pub fn is_slow(&self, now: Nanos) -> bool {
         now < self.slow_until
+    }
+
+    /// Returns whether packets are late, and not only processes. Pings already tell a late process from a block.
+    pub fn has_late_packets(&self, now: Nanos) -> bool {
+        self.is_slow(now) && self.has_slow_kernel_sample
     }
 
     /// Returns how much longer than its timeout a silent connection may wait.
@@ -90,6 +97,7 @@ mod tests {
                 (0..prompt_count).for_each(|_| monitor.record_rtt(0, RoundTrip::Connect, 0));
             }
             assert_eq!(monitor.is_slow(0), is_slow_expected);
+            assert!(!monitor.has_late_packets(0));
         }
     }
 }

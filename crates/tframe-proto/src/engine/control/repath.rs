@@ -68,7 +68,7 @@ impl Engine {
         }
         let can_replace = self.control.shutdown_deadline.is_none()
             && !subflow.session.is_peer_closing()
-            && !self.group.lock_directory().delays.is_slow(now);
+            && !self.group.lock_directory().delays.has_late_packets(now);
         let (address, is_starting) = (subflow.dialer.address, subflow.dialer.repath.is_starting());
         let address = address.filter(|address| can_replace && self.is_ip_allowed(address.ip()));
         if is_starting

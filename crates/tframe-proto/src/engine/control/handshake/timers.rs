@@ -147,7 +147,9 @@ impl Engine {
 
     /// Returns the next deadline of `dial` if the delays of other connections explain its timeout.
     fn extend_for_delay(&self, now: Nanos, dial: &OverdueDial) -> Option<Nanos> {
-        let deadline = dial.since + self.group.lock_directory().delays.get_extension(now);
+        let delays = &self.group.lock_directory().delays;
+        let deadline =
+            dial.since + (delays.has_late_packets(now)).then(|| delays.get_extension(now))?;
         Some(deadline.min(dial.opened_at + HANDSHAKE_TIMEOUT_NS)).filter(|&deadline| now < deadline)
     }
 
