@@ -1,4 +1,4 @@
-# Calls fail in a cold start on saturated cores
+# Calls fail in a cold start on saturated cores (partly open)
 
 **Found by** `test_cold_start_of_200_endpoints_on_three_cores`. [silent-connections.md](../silent-connections.md) has the earlier work, which took its failures from 39% to 4.8%.
 
@@ -22,6 +22,6 @@
 No setting ended the failures, and none was kept. The last does the least needless work, but a fixed limit of one dial would slow every start and recovery on hosts with spare CPU. A limit
 that follows the handshakes' duration was not tried. A prototype with a cheaper handshake (13 packets instead of 19, and announced probes) failed no call in most runs, but it replaces the wire format and the control plane.
 
-**Fix.** [Timeouts that follow the delays of other connections](../cold-start.md#slow-networks). No call failed in three runs.
+**Fix.** [Timeouts that follow the delays of other connections](../cold-start.md#slow-networks). No call failed in three runs of c11df59. Late hellos have had less effect since, and that was not measured again, so the test is still an expected failure.
 
 **Test.** That test saturates three cores, so only `checker/run full` and `benchmark` run it.
