@@ -51,6 +51,8 @@ called more. Each round also cost a frame per message, because replies split the
 
 **Another:** that one state of overload would do for all timeouts. The history check showed sends with 4 s being refused, probably after one with a short timeout. Refusals now extend only to messages that may wait about as long as the one that started them.
 
+**A third:** that a queue's rate could be measured from its own start. When a core is saturated for 15 ms, marks slow its busiest peer many times over, and two samples of that rate predict a wait of seconds. The rate before the queue formed is now the first sample.
+
 ## The rig
 
 Two cores of a Zen 3 guest, with four rigs side by side. They carry 561,000 messages a second and 4.5 to 5.4 Gb/s without refusals, and not 640,000. The offer is 960,000 a second. Three runs each, second half of 4 s:

@@ -33,7 +33,7 @@ pub struct Admission {
     receipt_count: u32,
     /// Whether a message has been refused within `MIN_OVERLOAD_NS` of the last check.
     is_overloaded: bool,
-    /// Whether every submission since the start of `estimate` has been checked.
+    /// Whether the last submission was checked, so that the queue may be standing.
     is_measuring: bool,
     estimate: Option<Box<Estimate>>,
 }
@@ -75,7 +75,7 @@ impl Admission {
         self.queued_count -= u32::from(is_counted);
     }
 
-    /// Forgets the measurement and the overload.
+    /// Forgets the standing queue and the overload.
     pub fn restart(&mut self) {
         (self.is_overloaded, self.is_measuring) = (false, false);
     }
@@ -115,13 +115,14 @@ impl Admission {
         let target_ns = TARGET_QUEUE_DELAY_NS.min(timeout_ns / 4) + transit_ns;
         let estimate = self.estimate.get_or_insert_default();
         if !std::mem::replace(&mut self.is_measuring, true) {
-            self.receipt_count = 0;
-            **estimate = Estimate {
-                sampled_at: now,
-                pause_at: now + MIN_READER_PAUSE_NS,
-                deferred_until: estimate.deferred_until,
-                ..Estimate::default()
-            };
+            // The rate before the queue formed is kept, so that a brief slowdown does not predict a long wait.
+            let elapsed_ns = now.saturating_sub(estimate.sampled_at);
+            if elapsed_ns >= MIN_RATE_SAMPLE_NS {
+                estimate.update_rate(std::mem::take(&mut self.receipt_count), elapsed_ns, false);
+                estimate.sampled_at = now;
+            }
+            (estimate.standing_sample_count, estimate.overloaded_until) = (0, [0; 2]);
+            estimate.pause_at = now + MIN_READER_PAUSE_NS;
         }
         // A limit sends messages in bunches, so a sample then covers a whole wait.
         let min_sample_ns = if self.is_overloaded { target_ns } else { 0 };
@@ -134,8 +135,8 @@ impl Admission {
         if elapsed_ns >= min_sample_ns.max(MIN_RATE_SAMPLE_NS)
             && self.receipt_count >= min_receipt_count
         {
-            let sample = std::mem::take(&mut self.receipt_count) as f32 / elapsed_ns as f32;
-            estimate.update_rate(sample, elapsed_ns, self.is_overloaded);
+            let receipt_count = std::mem::take(&mut self.receipt_count);
+            estimate.update_rate(receipt_count, elapsed_ns, self.is_overloaded);
             estimate.begin_sample(now, self.queued_count, target_ns);
         }
         let (class, max_wait_ns) = (usize::from(is_long), compute_max_wait(timeout_ns, is_long));
@@ -176,7 +177,8 @@ impl Estimate {
         self.rate * duration as f32
     }
 
-    fn update_rate(&mut self, sample: f32, elapsed_ns: Nanos, is_overloaded: bool) {
+    fn update_rate(&mut self, receipt_count: u32, elapsed_ns: Nanos, is_overloaded: bool) {
+        let sample = receipt_count as f32 / elapsed_ns as f32;
         let decay = RATE_DECAY_NS as f32 / (RATE_DECAY_NS + elapsed_ns) as f32;
         self.rate = match is_overloaded {
             true => sample.midpoint(self.rate),
@@ -240,6 +242,25 @@ mod tests {
             }
             assert!(refused_counts[0] > 4000, "{refused_counts:?}");
             assert_eq!(refused_counts[1], 0, "is_long = {is_long}");
+        }
+    }
+
+    #[test]
+    fn brief_slowdown_of_a_fast_peer_refuses_nothing() {
+        let mut admission = Admission::default();
+        // 100,000 messages a second, which normally have their receipts in tens. For 40 ms, 2% do.
+        for step in 1..10_000 {
+            let now = step * MILLISECOND / 100;
+            assert!(
+                admission.admit_message(now, 5 * SECOND, false, || 0),
+                "step = {step}"
+            );
+            admission.add_message(true);
+            let receipt_count = match step {
+                5000..9000 => u32::from(step % 50 == 0),
+                _ => admission.queued_count * u32::from(step % 10 == 0),
+            };
+            (0..receipt_count).for_each(|_| admission.confirm_message(true));
         }
     }
 }
