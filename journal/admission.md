@@ -51,7 +51,7 @@ called more. Each round also cost a frame per message, because replies split the
 
 **Another:** that one state of overload would do for all timeouts. The history check showed sends with 4 s being refused, probably after one with a short timeout. Refusals now extend only to messages that may wait about as long as the one that started them.
 
-**A third:** that a queue's rate could be measured from its own start. When a core is saturated for 15 ms, marks slow its busiest peer many times over, and two samples of that rate predict a wait of seconds. The rate before the queue formed is now the first sample.
+The rate before a queue formed is its first sample. Otherwise two samples of a brief slowdown predict a wait of seconds; a unit test shows that, and no run has.
 
 ## The rig
 
@@ -70,6 +70,18 @@ A switch's marks must not shrink a window that far, because long messages may ca
 
 Later runs, on a machine with a load average above 100, did not confirm the gain. At 1.6 times the capacity, one run each, marks cut the drops from 96,000 to 33,000, but delivered 4.7 million messages against 5.6 without them.
 Also shrinking the marking engine's own window gained nothing there. A stall of 20 ms at 10 Gb/s on two cores refused nothing in three of three runs.
+
+### Marks must wait for a lasting overload
+
+All figures above have marks from 1 ms of backlog. That broke the main job on six cores, where the load's start leaves a backlog. The first guess, that the rule refused those sends, was wrong: it logged no refusal.
+Marks move a backlog to the busiest peer, which evidently reached `short_messages_per_peer` first.
+
+| 25 Gb/s, six cores, 4 s, alternated | Held | Refused |
+| --- | --- | --- |
+| Marks from 1 ms | 2 of 6 | 3,510, 3,797 and 8,370 at the start; 12,508 in a disturbed run |
+| No marks | 3 of 3 | 0 |
+
+Marks now start after 200 ms of unbroken backlog. That version is measured only in the simulator, where the overloaded engine's figures hardly change. Eight cores with a stall of 20 ms held in 3 of 3 runs, with marks from 1 ms.
 
 ## What stands in the way
 

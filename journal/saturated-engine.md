@@ -77,4 +77,4 @@ packets were forwarded. It spread the load (the busiest core had 1.07 to 1.10 ti
   a half of the link. So the target of 0.9 of the capacity at 1.4 times the load is missed.
 - Such an engine does less work than the mean, and the balancer counts work. In the six-core runs that fail, the median stays at 30 to 130 µs while one core
   is up to seconds late, with 2 to 25 moves a second.
-- Its receive ring overflows, and the peers learn of the overload only from losses. They refuse at `short_messages_per_peer`. [Marks at the ring](admission.md#the-rig) have since removed most of those drops.
+- Its receive ring overflows, and the peers learn of the overload only from losses. They refuse at `short_messages_per_peer`. [Marks at the ring](admission.md#the-rig) now tell them of a lasting one.
