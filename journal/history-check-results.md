@@ -4,6 +4,29 @@ The [check](outside-checker.md#the-history-check) is model-written, and so are t
 
 ## The latest runs
 
+Both sets used seed 31, seven runs at once on three cores each, beside the fault simulator at idle priority. **No run had a loss, duplicate, corruption, stale delivery or false outcome.**
+`paths`, `black_holes`, `rotations`, `stream_drains`, `proxy_drains` and `fencing_without_tokens` were in neither set.
+
+| Commit | Runs | Sends; faults | Runs with reports |
+| --- | --- | --- | --- |
+| 16b665e2, while builds shared the cores | 21, ten with TLS | 40.5 million; 5,612 | 13. Twelve had 3 to 5,218 `backpressure` refusals without a fault. Five of those also stalled, and one had three late cancellations. `cancellations --tls` refused one send as `unreachable` after reconnects of its peer |
+| e6877ed2, on quieter cores | 14, five with TLS; ten repeat a failed run above | 30.9 million; 2,987 | 3. `faults` and `shards` refused 64 and 40 short sends to one peer without a fault at either host. In `late_reads`, a server had no notice of a dead caller 1.6 s after its successor was ready; the reply was refused as `peer_restarted` |
+
+None of these reports is traced. The two `daemons` runs and `fencing --tls` were not repeated. `lossy_paths` met [a known issue](bugs/cut-off-backend-reported-restarted.md).
+
+`checker/run soak` passed on 23596b01: 30 minutes, 5.2 million messages and 2,117 faults, with at most 46 MiB and 112 descriptors.
+
+Runs on the commits between found these:
+
+| Scenario, seed | Report | Cause | Change |
+| --- | --- | --- | --- |
+| `fencing_with_long_leases`, 27 | 59 `dequeued_after_supersession` | A bug: an engine lent messages to its `Handler` until it read another engine's report | Fixed in ec409519, with a test that forces the order. The seed then passed |
+| `shards`, 27; `late_reads`, 28 | 17 and 48 refusals of sends over 1 KiB, just after outages | The rule predated the admission rule, which covers every length. Probably a refusal for a short timeout also refused longer ones | The rule accepts any length. 414498e7 separates the timeouts |
+| `lossy_paths`, 22 | 1,014 `wrong_receiver` | Probably the injector: `conntrack --delete` can stop early, and the flow had no gap. Not reproduced | A dump now verifies the deletion. No recurrence in five runs with a load balancer on quiet cores |
+| `faults` and `lossy_paths`, 21 | 4,811 stalls and 170 failures | Probably the cores, which the soak and other tests shared | Not repeated with that seed |
+
+## The runs of 2fbfd76
+
 These used 2fbfd76 and seed 11: all 20 scenarios, and 19 of them again with `--tls`, since `rotations` always has it. Ten ran at once, on
 three cores each (one on two), beside the fault simulator and a CI run at lower priorities.
 
@@ -58,3 +81,6 @@ which happened in 5 of 1.8 million sends.
 | 8e111e3 | 30,120,000 to 30,127,999; 2,000 with TLS | None |
 | 065620c | 30,128,000 to 30,131,999 | None |
 | 2fbfd76 | 30,132,000 to 30,181,999; 10,000 with TLS and 5,000 with traffic patterns | 30132654, and 30173258 with TLS: [a reply's failure came about 130 and 94 ms after its call's deadline](bugs/reply-timeout-is-imprecise.md) |
+| c807cc26, ca6b2c99 and a merge of later work | 27,400 from 50,000,100, in all modes | None |
+| 16b665e2 | 51,000,000 to 51,049,999; 10,000 with TLS, 5,000 with forged headers and 5,000 with traffic patterns | None |
+| e6877ed2 | 52,000,000 to 52,049,999 | 52016212 and 52022461: with a lowered path MTU, 22 and 2 sends are refused as `backpressure` needlessly. Both fail on 16b665e2 too. 23596b01 passes both. Not traced |
