@@ -81,7 +81,8 @@ Marks move a backlog to the busiest peer, which evidently reached `short_message
 | Marks from 1 ms | 2 of 6 | 3,510, 3,797 and 8,370 at the start; 12,508 in a disturbed run |
 | No marks | 3 of 3 | 0 |
 
-Marks now start after 200 ms of unbroken backlog. That version is measured only in the simulator, where the overloaded engine's figures hardly change. Eight cores with a stall of 20 ms held in 3 of 3 runs, with marks from 1 ms.
+Marks now start after 200 ms of unbroken backlog. The rig then held in 5 of 5 runs on six cores and on eight; its overload was not measured again. The simulated engine keeps its 8.6 Gb/s, with waits of 57 and 91 ms
+instead of 47 and 87, and 35 and 16,180 ring drops instead of none. Eight cores with a stall of 20 ms held in 3 of 3 runs, with marks from 1 ms.
 
 ## What stands in the way
 
