@@ -13,6 +13,9 @@ use crate::timeouts::{
 
 /// A shorter queue is not measured, and starts no refusals.
 pub const MIN_MEASURED_COUNT: u32 = 8;
+/// A shorter queue starts refusals only if its messages would expire. A path that loses only some messages leaves
+/// as many without a receipt under a light load.
+const MIN_OVERLOAD_COUNT: f32 = 64.0;
 /// Added to the limit during an overload. It makes the senders that share a bottleneck converge on equal rates.
 const EXTRA_COUNT: f32 = 2.0;
 /// A short message may wait for one part in this many of its timeout, if that exceeds `OVERLOAD_DELAY_NS`.
@@ -213,6 +216,7 @@ impl Estimate {
         }
         self.count_served(max_wait_ns + transit_ns)
             .max(GROWTH_FACTOR * self.initial_count as f32)
+            .max(MIN_OVERLOAD_COUNT)
             // Beyond this, messages expire instead of making the queue grow.
             .min(self.count_served(timeout_ns / 4 * 3 + transit_ns))
             .max(MIN_MEASURED_COUNT as f32)
