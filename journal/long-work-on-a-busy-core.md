@@ -47,3 +47,17 @@ A fixed limit would refuse long messages on a host with few engines although it 
 
 **Wrong guess.** A threshold of 4 µs on any path cost `scenario loss --case 1-percent-at-10-ms` a fifth of its goodput, at a core that was nearly idle. It is now a sixth of the round trip.
 Twelve simulated hosts are unchanged: short p99 24.2 for 24.3, and slowdown p99 18.9 for 18.0.
+
+## With the cheaper short path
+
+Three alternated runs each, after the [steady state](steady-state.md).
+
+| | Short p99, µs |
+|---|---|
+| Eight cores, the limit as kept | 95, 81, 95 |
+| Practically no limit: from a whole round trip, growing in 1 ms | 111, 104, 90 |
+| From a twelfth of a round trip, growing in 200 ms | 108, 89, 78 |
+| Five cores, as kept; one held | 104,333; 289; 226 |
+| Five cores, with batches of 8 as a backlog and twice the gain; two held | 55,575; 225; 193 |
+
+The last was not adopted, because it moved over 100 peers a second in the runs that held.

@@ -10,7 +10,9 @@ The [known issues](../docs/known-issues.md) list the open bugs with their tests.
 | `test_block_of_a_full_mesh[after_a_pause]` took 1.27 s to fall back | Both cases, once, at a low priority on saturated cores; 0.2 s on idle ones |
 | A client's successor that binds during its daemon's drain holds that drain for 5.3 to 5.6 s | A model-run test; not traced |
 | Three checker tests [still need a core within milliseconds](bugs/intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
-| On the rig, one saturated engine can collapse and keep its peers, and their sends are refused | [The cause and the attempts](saturated-engine.md#what-stands-in-the-way) |
+| On a slower machine, the rig refuses bursts of sends on eight cores although it keeps up | [4 of 5 runs](time-breakdown.md#after-the-steady-state-and-the-limit-on-a-busy-core); the limit that refuses is not traced |
+| Sends are refused without a fault on starved cores | [Two history runs](bugs/path-mtu-fault-refuses-sends.md), and three `bench` tests at a load average of 89 on 32 cores |
+| A small black-hole scenario fails when all seven ping ports hash onto the dead spine | 1 of 21 seeds |
 | When one pair starts abruptly at the capacity of two engines, sends may be refused for 200 ms | [2 of 6 runs, and none of 9 with the previous balancer](stable-ownership.md#what-is-left) |
 
 ## Speed and features

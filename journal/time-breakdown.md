@@ -54,6 +54,35 @@ No run on six cores held. `rate --device dpdk` had a median of 1.11 million call
 **What stands in the way.** The host's work: about 4,300 instructions per call in a flat profile of cache misses, which is over six cores against a limit of 0.9. An engine that falls behind then
 [does not recover by itself](saturated-engine.md#what-stands-in-the-way). The links' queues no longer matter. These machines' own p99 of 46 µs and more leaves no room for a target of 50.
 
+## After the steady state and the limit on a busy core
+
+The rig ran e6877ed2 for 10 s, five times on each of two Zen 3 machines. The simulator ran 1e15795c with `--engines 6`.
+
+| | 800 hosts, simulated | Eight cores, machine A | Six cores, machine A | Eight cores, machine B |
+|---|---|---|---|---|
+| Held | Yes | 5 of 5 | 5 of 5 | 1 of 5 |
+| **Short p99; its limit** | **30.6 µs; 12.0** | **73 to 99; 36 to 69** | **92 to 112; 37 to 57** | **105 to 243; 44 to 55** |
+| Short p99 of half of the hosts; 90%; the last | 30.2; 32.3; 35.6 | | | |
+| Traffic: half; 90%; the last | 352.6; 355.1; 361.5 ms, against 351.4 | | | |
+| Computing | 3.35 of 6 cores | Input 45-49%, output 27-30, submission 7-8, application 7, idle 5-15 | 51-54, 31-33, 9, 9, 0-1 | 49-53, 28-31, 8-9, 7-9, 2-7 |
+| The slowest 1% wait for | Each stage's p99: downlink 11.3 µs, uplink 9.1, spine 8.7, NIC 3.5, the cores 3.4 and 2.7 | Near the p99: ring and input 12-27 µs, late submission 12-16, output 6-12, link queues 4-7, peers and rig 26-30 | 28-51, 14-18, 10-12, 6-8, 18-23 | 31-167, 16-31, 12-22, 8-11, 27-76 |
+
+Machine B's six cores held no run, and its five cores delivered 0.46, where a third machine's had held one run of three with earlier code. So these guests differ by more than the margin.
+
+**What stands in the way.** On machine A, a third of the p99 is the rig's own threads, which the same timer interrupts stall, and 11 µs is the wire. The host has 30 to 55 µs, at 3,660 instructions per call.
+On machine B, eight cores keep up, but three of the four failed runs refused 8,000 to 22,000 sends within one interval, mostly in the host. A stall that reaches `short_messages_per_peer` for the hottest peer would fit; it is not traced.
+In the simulator the cores no longer matter, and the switches' queues set the p99.
+
+Against f4fef28, in four alternated runs:
+
+| | f4fef28 | e6877ed2 |
+|---|---|---|
+| `demo --link-gbps 1`, short p99, µs | 272, 274, 276, 274 | 251, 268, 248, 244 |
+| `rate --device dpdk`, million calls/s | 1.28, 1.06, 0.89, 1.25 | 1.33, 1.25, 1.26, 1.28 |
+| `rate`, thousand calls/s | 201, 221, 247, 279 | 241, 280, 244, 251 |
+| `bench --hosts 4 --attach vhost --link-gbps 10 --cores 3`, short p99, µs; utilization | 129, 217, 140, 113; 0.785 to 0.788 | 124, 121, 216, 165; 0.775 to 0.786 |
+| `sim --hosts 32`, p99 of the first 60 ms, µs, one run | 27.4 | 24.3 |
+
 ## On 500 machines
 
 One machine cannot show whether separate kernels connect from cold and carry `lanmark`, up to which rate, and why the last of them are last. **800 machines were refused, and 500
