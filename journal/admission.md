@@ -92,3 +92,8 @@ instead of 47 and 87, and 35 and 16,180 ring drops instead of none. Eight cores 
 - **The start of an overload.** A rate needs two samples of eight receipts. With 200 senders that takes 30 ms, in which ten times the capacity queues 450 ms.
 - **Replies have no admission.** They count at their caller, through the receipts that they carry. A request that was confirmed before its reply leaves only the budgets.
 - **Long messages on a link** keep [their own rules](overload.md#long-messages), and so does a [window below one packet](overload.md#a-window-below-one-packet). Their known issues remain.
+
+## A new kernel connection
+
+A cold start with a fallback on two shared cores refused 26 to 170 of 13,000 sends, in 7 of 48 runs of `dpdk_hosts_cross_the_middleboxes_framed_and_in_fallback`. The new connection serves its backlog slowly
+at first, which looks like an overload. No refusals now start in its first 400 ms, and 56 of 56 runs passed.

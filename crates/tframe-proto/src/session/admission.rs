@@ -8,7 +8,7 @@
 use crate::Nanos;
 use crate::timeouts::{
     MAX_QUERY_INTERVAL_NS, MAX_RATE_SAMPLE_NS, MIN_OVERLOAD_NS, MIN_RATE_SAMPLE_NS,
-    MIN_READER_PAUSE_NS, OVERLOAD_DELAY_NS, RATE_DECAY_NS, TARGET_QUEUE_DELAY_NS,
+    MIN_READER_PAUSE_NS, OVERLOAD_DELAY_NS, RATE_DECAY_NS, STREAM_START_NS, TARGET_QUEUE_DELAY_NS,
 };
 
 /// A shorter queue is not measured, and starts no refusals.
@@ -57,7 +57,7 @@ struct Estimate {
     /// For each, the longest `compute_max_wait` of a message that has started refusals. One that may wait much longer
     /// keeps its own threshold.
     exceeded_wait_ns: [Nanos; 2],
-    /// Until this time, the messages wait for an application that has dequeued them, and not in a queue.
+    /// Until this time, the messages wait for an application that has dequeued them or for a new stream, and not in an overload.
     deferred_until: Nanos,
 }
 
@@ -81,6 +81,12 @@ impl Admission {
     /// Forgets the standing queue and the overload.
     pub fn restart(&mut self) {
         (self.is_overloaded, self.is_measuring) = (false, false);
+    }
+
+    /// Starts no refusals while a new kernel connection is in slow start with the backlog of its fallback,
+    /// because its rate is not yet the path's.
+    pub fn handle_new_stream(&mut self, now: Nanos) {
+        self.estimate.get_or_insert_default().deferred_until = now + STREAM_START_NS;
     }
 
     /// Handles the peer's report that its application has dequeued `count` messages without confirming them.
