@@ -12,6 +12,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Results of the history check](history-check-results.md)
 - [Stalls and refusals in the history check](history-check-stalls.md)
 - [Fleet runs](fleet-runs.md)
+- [Figures of earlier commits](earlier-figures.md)
 - [Figures of the release 571d58f](release-figures.md)
 - [The baseline commit](baseline.md)
 - [What the fixes cost](cost-of-fixes.md)
@@ -82,8 +83,10 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Reusing reassembly buffers](reassembly-buffers.md)
 - [Submission from any core](handoff-rings.md)
 - [An engine that is behind](saturated-engine.md)
+- [Refusals after a stall](stalls-and-refusals.md)
 - [Long messages on a busy core, and relative saturation](long-work-on-a-busy-core.md)
 - [Receipts of prompt replies](receipts-of-prompt-replies.md)
+- [The link's shared state, and what else a message costs](shared-link-state.md)
 
 ## Devices
 

@@ -97,3 +97,46 @@ instead of 47 and 87, and 35 and 16,180 ring drops instead of none. Eight cores 
 
 A cold start with a fallback on two shared cores refused 26 to 170 of 13,000 sends, in 7 of 48 runs of `dpdk_hosts_cross_the_middleboxes_framed_and_in_fallback`. The new connection serves its backlog slowly
 at first, which looks like an overload. No refusals now start in its first 400 ms, and 56 of 56 runs passed.
+The same holds for a flow that takes over a backlog: in the history check, a restarted peer's successor had 411 sends refused while 2,000 older ones drained in 170 ms.
+
+## A slowdown is a fault first
+
+**Problem.** The rule predicted a wait from a rate that had just collapsed. It refused sends 65 ms into a slowdown, when no message had waited longer than that. Stalled cores and path faults do that to a load that normally fits.
+
+A queue that forms because receipts slow down now starts no refusals for 400 ms. One that forms because more is offered is judged as before. No stated fact tells how long a slowdown will last, so this needs a time.
+With 10,000 messages a second, in virtual time:
+
+| Share of the normal rate that is served | 2% | 10% | 30% | 50% | 70% |
+| --- | --- | --- | --- | --- | --- |
+| First refusal before, ms | 94 | 65 | 76 | 125 | 291 |
+| With the change | 476 | 432 | 539 | 552 | 591 |
+
+**A wrong guess:** that a true overload is never a slowdown. An overloaded engine's marks cut its busiest peers to 30% of their rate.
+
+| `scenario overload --case engine-16` | Accepted p99 from 500 ms on, ms |
+| --- | --- |
+| Before | 45 |
+| A slowdown is any sample below 0.75 of the normal rate | 367 |
+| Below 0.5; below 0.25, each remembered for the 400 ms | 380; 336 |
+| **Below 0.8, unless the flow had a congestion mark within 400 ms** | 45 |
+
+The marks are the stated fact. The link overloads kept their figures. The price is that a reader that slows down tenfold for good first accepts several seconds of work, as a paused one does.
+
+## One short timeout refused all others
+
+The history check's refusals without a fault had one cause, in 122 of 129 logged onsets. A backlog was draining after an outage, and one send with 357 ms would have expired in it. Its refusal
+started an overload for every message that may wait 125 ms, which is every timeout from 250 ms to 5 s. An overload now extends only to timeouts up to a quarter longer than the refused one.
+
+The tolerance of a slowdown had the same flaw at first: it was an eighth of the timeout of whichever message ended a sample. The sample now only records the fault, and each message compares it with its own timeout.
+
+## A predicted expiry needs evidence
+
+A message that would expire by the measured rate was refused even if its queue had not grown. That rate can rest on a few receipts:
+
+| Case | Refused | Fix |
+| --- | --- | --- |
+| One late receipt within an outage | Sends with 4 s, from 0.8 s into the outage | A sample that includes a pause is no slowdown |
+| A reader that pauses for 0.7 s at a time, and then resumes | A send with 5 s, at 5 receipts a second and 142 queued: 3 of 48 runs of `test_late_reader_gets_every_message_across_outages` | Without growth, the queue must have stood for half of the timeout: 0 of 96 |
+
+**Left.** Since these changes and others beside them, `scenario overload --case engine-16` has 421 ms in its worst interval instead of 45, and `engine-24` 90 instead of 66.
+A flow without marks probably gets the tolerance of a slowdown there. It is not traced.

@@ -62,3 +62,16 @@ With `--duration-ms 5`, the peak is 57,279 entries and no message fails (simulat
 
 The wait now lasts until fewer than eight dials are in progress, for 20 to 500 ms, and a connected dial keeps its slot until it
 ends or for 200 ms. The same run peaks at 57,043 entries (simulated).
+
+## How long a network stays slow
+
+At first one slow round trip counted for 5 s. A SYN that waits for ARP after a link flap is one, so a block 3 s later took 4.6 s to cause a fallback, and a firewall's flush took 2.5 s (`test_link_flap.py`).
+
+| Option | Verdict |
+| --- | --- |
+| A prompt round trip of a live flow ends the period | On paper: stalling hosts have prompt ones between their stalls, and the data path would have to report them |
+| Require two slow samples that do not overlap | On paper: the one dial to a peer 150 ms away has only one |
+| **Each slow sample extends the period by 400 ms and by as long as it has lasted** | Chosen. Both cases take under 0.1 s. The 48 stalling hosts had 0 and 4 fallbacks, against 4 and 4 (wall-clock, one run with each lease) |
+
+That was not enough. A SYN-ACK that is retransmitted during a pause gives a sample of 2 s, and a block of another peer's flow 0.5 s later took 2.09 s. So a first sample now counts for at most a second.
+And the first option is built after all, without the data path: a flow reports its last input and its round trip only when it stalls or is reset. A first dial into a block still gets the extension within that second.

@@ -17,7 +17,7 @@ failure for the caller, and never a call that waits for a handler which has been
 | A refused dial after a failed check | None until the existing rule fails the peer's messages: a firewall refuses for a live peer |
 | Silence | After `silence_timeout_s`. No fact tells a dead host from a pause |
 
-A caller with an open call was never silent for the 300 ms that started its dial-back check. Its echo requests now carry that request too.
+A caller with an open call was never silent for the 300 ms that started its dial-back check. Its echo requests now carry that request too, and the server starts the check itself when a request stays open.
 
 **The probe.** The server asks for an echo after 200 ms of silence while a request is open. A test per request or per transmission would cost the fast path
 instructions, so the interval is chosen whenever the session's timer fires. A live caller already asks about as often, so an open call costs few more packets.

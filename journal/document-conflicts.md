@@ -11,6 +11,6 @@ stronger statement unless that cannot be kept.
 | DPDK 22.11 or later | 23.11 and later | 22.11 or later. CI tests with 22.11 and links with a current version |
 | `drop_capabilities` drops all capabilities | A DPDK thread keeps them | A port can be reopened after a reset only inside the process that uses it, and only with capabilities. Dropping them would break that promise, so the setting names the exception |
 | Load balancers cause no fallback | Proxy modes do | A proxy ends the TCP connection and builds new headers, so no header field of the sender reaches the receiver. It also forwards bytes only in order, so a hole in a long message holds every short one behind it. No system can frame through one, and so the promise names load balancers that forward packets. The fallback promise has always covered proxies, as `test_haproxy_as_the_destination` checks |
-| A stray RST costs at most a resend | It costs a new flow | At most a resend. The new flow is [an open bug](bugs/stray-reset-replaces-flow.md) |
+| A stray RST costs at most a resend | It costs a new flow | At most a resend. The new flow was [a bug](bugs/stray-reset-replaces-flow.md) |
 | Flows outlive pauses of 10 s | Each engine resets one stalled flow per second | Where pings are filtered, a paused peer and a blocked flow look the same until a new flow is tried. Never trying one would break the fallback within one second. No message fails by the reset |
 | A send to a closed port fails at once | A dead DPDK endpoint gives timeouts | A DPDK process is its address's only network stack, so its death is that of a host, and nothing is left to send a RST. Applications that attach to a DPDK daemon do leave a closed port |

@@ -100,3 +100,8 @@ Each was checked against the source of DPDK 26.11, and none against a NIC. `driv
 | `ena` | No TSO for IPv6 | Send single segments |
 | `ena` | The watchdog needs `rte_timer_manage` on the logical core that started the port | Documented only |
 | Linux `ice`, `i40e` | A rule matches whole fields, so the low bits of the source address cannot select an `AF_XDP` queue | `doctor` recommends one engine there, and an RSS context on `mlx5` |
+| Any `AF_XDP` rule | It selects all TCP to an address | `docs/devices.md` recommends an address of its own |
+| `i40e`, `iavf` | A lone packet is reported after up to 32 µs | Documented. `doctor` reports the kernel drivers' moderation |
+| `vfio-pci` without an IOMMU; `ice` without its DDP package | The probe fails | The error names both. Neither is detected |
+| `mlx5` with LRO; `ena` with over half of its channels | The XDP program is refused | The error names both |
+| `ena` | Zero-copy needs frames of 4 KiB | Documented only. It gets copy mode |

@@ -1,8 +1,8 @@
 # An `Endpoint` on many threads
 
 The target is the rig's full rate through `--interface tokio --cores 10`: six engines and four workers at 25 Gb/s, with a
-p99 of 150 µs. **It is missed.** It holds at 10 Gb/s, and the workers saturate between 450,000 and 560,000 calls and as many
-requests per second. All rig figures are wall-clock, for 1.5 to 3 s, on 32-core Zen 3 virtual machines.
+p99 of 150 µs. **It is missed.** The host saturates near 16 Gb/s, which is 640,000 calls and as many
+requests per second ([third round](#third-round)). All rig figures are wall-clock, for 1.2 to 3 s, on 32-core Zen 3 virtual machines.
 
 ## The problem
 
@@ -98,6 +98,53 @@ A worker's time per pair at 15 Gb/s, from `perf`, with the polling task:
 No line has more than 4%. The locks of a shard, which only its thread should take, miss the cache: a worker that has run its own tasks steals before it resumes one that has yielded, so tasks keep moving
 after their reply has been read. Eight engines and eight workers reach only 0.60 of 25 Gb/s. The next steps are slots that a stolen task can read without its shard's lock, and replies without a reference count on the identity.
 
+## Third round
+
+The roofline is 10 µs of CPU for each pair. The engine takes about 5, tokio and the generator 3.3, and the handle 3.5 on the workers alone. So the target needs a handle of under 1.7 µs on both sides together.
+No change below comes near that. They remove two feedbacks that made the host saturate early.
+
+A profile of two engines and two workers at 4 Gb/s, where the workers are half idle, in ns per pair:
+
+| Part | Workers | Engines |
+|---|---|---|
+| Reading completions | 540 | 630, for the workers |
+| Submitting; applying commands, with the engine's own submission | 590 | 730 |
+| Dequeuing and polling calls | 430 | |
+| Serving and polling the queues | | 830 |
+| Copies | 360 | 890, with the packets' |
+
+**The engines spent more time on reading completions than the workers did.** The cause is from the code. A worker reads them at its second submission after their arrival, and with Poisson arrivals that often takes over 16 µs. The engine then does that work, wakes the task through tokio's
+global queue, and the task takes its shard's lock to another worker. That slows both sides, which causes more timeouts. Now the timeouts count only an eighth of an engine's busy time. An idle engine reacts as before.
+
+**The generator made the workers steal.** It yielded with `yield_now`, after which a worker with an empty queue steals before it resumes the task, however late the schedule is. A real task that has work does not leave its worker idle.
+It now goes to the end of its worker's queue while it has work. This changes the benchmark and not the library.
+
+Utilization at a load of 0.8, alternated for 1.2 s on one machine, on which a `Poller` with six cores held 25 Gb/s with a p99 of 116 µs:
+
+| Generator | Timeouts | 16 Gb/s | Refused, thousands | 25 Gb/s |
+|---|---|---|---|---|
+| `yield_now` | Fixed (before) | 0.55, 0.66, 0.54 | 5, 0, 0 | 0.39, 0.46 |
+| `yield_now` | Read timeout slowed | 0.59, 0.56, 0.53 | 0, 0.1, 0 | 0.43, 0.41 |
+| Always requeues | Fixed | 0.56, 0.45, 0.50 | 277, 141, 173 | |
+| Always requeues | Read timeout slowed | 0.62, 0.69, 0.77 | 15, 67, 13 | 0.23, 0.49 |
+| **Requeues while it has work** | **Read timeout slowed** | 0.66, 0.76, 0.79 | 132, 0, 15 | 0.14, 0.54 |
+| Always requeues | The same, from 50 µs; dequeue timeout 2 ms | 0.73, 0.81, 0.79 | 0, 2, 0 | 0.38, 0.55 |
+| Requeues while it has work | The same | 0.77, 0.76, 0.81 | 5, 1, 6 | 0.45 |
+
+Neither change gains anything by itself. One run held at 16 Gb/s but for its refusals, with a p99 of 152 µs; every other has a p99 of 3 ms or far more.
+The old generator fell up to 1.6 s behind, which spared the engines. The new one can overload them, so more sends are refused, and a run at 25 Gb/s can be worse than before.
+
+The merged code is the bold row, with the dequeue and idle timeouts slowed too. It ran only on two engines and two workers, three times each against the old. The p50 at 2 Gb/s was 58 to 60 µs against 55 to 58. At 5 Gb/s it was 39 to 58 against 39 to 68, and two runs
+refused 1,400 sends against none. At 8 Gb/s, where the rig was often the bottleneck, the utilization was 0.83, 0.44 and 0.43 against 0.53, 0.53 and 0.73.
+
+| Not kept | Why |
+|---|---|
+| A read timeout of 50 µs on an idle engine | It is the best row, but a worker that waits for its replies would get each batch 34 µs later |
+| Five engines and five workers | With a generator that keeps up, the engines limit: 0.39 and 0.32 of 18 Gb/s against 0.74 and 0.64, on another machine |
+| Polling the shards every 12 µs instead of 4 | 0.61 and 0.46 against the same 0.74 and 0.64 |
+
+The fact that the timeouts lack is whether the shard's thread has parked. Tokio reports that only to the code that builds the runtime.
+
 ## Against tokio TCP
 
 The `echo` service on veth, on current-thread runtimes, in µs of CPU per call. Three alternated runs on a loaded machine:
@@ -127,3 +174,9 @@ run was profiled:
 
 So at light load the system calls are not the difference, and merging the two `ppoll` calls would gain at most 3%. It is cold code, in which no function has 2%. With one busy peer the user time
 would have to fall by a third, and the whole handle is a third of it.
+
+A later profile with one busy peer, in ns per call for both processes: the kernel 1,750, of which the two wake-ups are 600; the handle 700; copies 300; checksums 150; clock readings 120; and the rest of the engine, tokio and the service 1,350.
+TCP takes 2,400, so the target is 3,000, and a free handle would reach 0.65.
+
+About half of the handle's samples follow a copy of a structure that was just written, which stalls store forwarding. We built each command where it is applied, and moved a request's reference to its channel into its pooled registration.
+Relative to the checksum's samples, the handle went from 3.9 to 4.4 in the client and from 6.4 to 5.9 in the server. Both changes were dropped: the stalls are about 25 of 7 ns each, mostly in the layouts of `Option` and `Target`.

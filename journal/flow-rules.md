@@ -57,3 +57,6 @@ Raising `MAX_PRESSURE` from 0.5 to 3, before the backlog was paced, left both ca
 
 With the handshake of `handshake.md`, every case but `skewed-peers` meets its targets in seeds 1 to 3. `one-queue-forwarded` then has a utilization of 0.97,
 of which 0.71 to 0.72 is work, so it would still miss its earlier limit.
+
+**It fails again**, in seeds 1 to 3, and also at 0.9 times the costs: the work is 0.99, the p99 160 ms, and up to 126 of 800,000 sends are refused. The cold start's backlog overflows the switch and then the ring, and a quarter
+of the bytes are retransmitted. The likely cause was read and not tested: a backlog may always use an eighth of its sender's link, so a client with one peer does not pace its 30 KB.

@@ -181,7 +181,64 @@ Two proxies add one hop of each kind, which predicts 568, and 576 was measured. 
 Half of a proxy's samples are in the kernel, and half of those in context switches and wake-ups. It writes a head and its body in two system calls. I did not join them, because the first write's wake-up overlaps the second.
 
 **Short p99 beside one stream** was 0.35 of HTTP/2's in the second pass, and 0.58 in the published runs, which ran beside four failover loads. Alternated on the shared machine, the code before the changes above had 4,051, 743, 999 and
-620 µs, and after them 4,406, 680, 688 and 756, against HTTP/2's 1,757 and 1,817. That comparison predates the new admission rule. The difference was not traced.
+620 µs, and after them 4,406, 680, 688 and 756, against HTTP/2's 1,757 and 1,817. That comparison predates the new admission rule. [The fourth pass](#a-fourth-pass-traces-and-options-that-were-not-kept) found no change in the code.
 
 **A killed caller** had not been measured through this crate. Its handlers ended after 0.1 to 1.2 s, and after more than 1 s in 3 of 14 kills. An RPC holds no call after 100 ms, so only the next audit
 shows the kill, and the redial adds up to 0.25 s. With two audits a second, 22 kills took 29 to 735 ms.
+
+## A fourth pass: traces, and options that were not kept
+
+Wall-clock, on a Zen 3 virtual machine whose other cores were busy, alternated, with every run listed. Each variant was a temporary switch in one binary. None changed a default.
+
+**The short p99 beside one stream has not regressed.** The commit that gave 0.35 of HTTP/2's and a commit after the one that gave 0.58 ran in one series:
+
+| p99, µs | Runs | Median | Of HTTP/2's |
+|---|---|---|---|
+| d400cb4b | 805, 746, 542, 1,125, 768 | 768 | 0.42 |
+| 0910a548 | 842, 994, 479, 782, 937 | 842 | 0.46 |
+| HTTP/2, tuned | 1,754, 1,847, 2,267, 1,840, 1,802 | 1,840 | |
+| 0910a548, in two quieter series | 695, 772, 696, 814, 505, 827, 653; 540, 466, 475, 682, 657 | 696; 540 | |
+
+HTTP/2's tail is its window in the link's queue, which is the same on every machine. tframe's is the time for which a batch's encoding or decoding holds the thread, so it follows the
+speed of the core. The ratio therefore moves between machines and between series by more than the two commits differ.
+
+**Beside 100 streams, the tail is the allocator's.** A server encodes the first message of each response before it can know its length, so 100 `DoGet`s hold 100 MB at once. glibc returns that memory after each round and
+faults it in again. The server's samples show 10 to 20 ms without the engine: page faults in the encodings, and one `zap_vma_range` of over 10 ms. The delays also end the engine's loan, and its thread then shares the core.
+
+| p99, ms | Runs |
+|---|---|
+| glibc's defaults | 1.3, 12.0, 17.5 |
+| `MALLOC_TRIM_THRESHOLD_=2000000000 MALLOC_MMAP_THRESHOLD_=30000000` | 0.57, 0.96, 0.82 |
+
+Making a response wait for the peer's bytes in transit before its first encoding would bound that memory. It was rejected on paper: a short result of the same method would wait behind all the long ones, here for 0.8 s.
+
+**`DoGet`** costs the server 1.2 ms per MB under the profiler, in packets of 28 KB, and each core is idle for a sixth of the time.
+
+| Part | Server | Client |
+|---|---|---|
+| Copies in user space: Arrow's, prost's, tonic's, and one of tframe's on each side | 17% | 22% |
+| The kernel's copy, and the zeroing of the packets' pages | 13% | 7% |
+| Sleeps and wake-ups | 13% | 15% |
+| The checksum | 7% | 4% |
+
+A stream's acknowledgments are short messages, and so is each `DoGet`'s call. The link therefore always has [the short bursts and windows](../docs/congestion-control.md) that protect short messages. About 250 KB are granted, and a batch's encoding
+lasts longer than that. The second pass's plain calls had the same limit, so that layer was not the floor that I took it for.
+
+| Variant | `DoGet`, Gb/s | Without it | Cost |
+|---|---|---|---|
+| Short messages never shorten the bursts | 10.9, 12.3, 13.2 | 9.4, 9.0, 10.7 | It removes the protection |
+| Bursts of 128 KiB beside short messages, on a fast uplink without a known limit | 13.5, 11.8, 13.2, 14.3, 11.2, 12.9 | 8.2, 8.2, 8.3, 11.8, 10.4, 11.2 | At 80% of 5 Gb/s, the short p50 is 381, 379 and 372 µs against 283, 374 and 250 |
+| The same, with frames from a pool and an initial window of 2 MB | 12.3, 12.6, 16.2, 12.7, 13.1, 15.5 | The same | The same. HTTP/2 had 10.6 to 12.2 in this series, so even this is far from twice |
+| Only packets of 64 KB | 8.5, 10.5, 9.7, 7.8 | 9.0, 8.6, 9.0, 6.5 | |
+| Larger grants only if the downlink has no known limit | 8.1, 8.9, 9.9, 9.1 | The same | It rarely applies: the receiver measures the sender's CPU as a capacity of 15 to 22 Gb/s |
+| 1 MiB in transit instead of 4 | 12.5, 8.9, 11.7, 12.4, 11.6, 11.9, 12.0 | 12.3, 8.6, 8.6, 9.6, 11.0, 11.2, 9.7, with a pool | With both sides on one core, 4.4, 3.7, 4.3 and 3.5 against 5.1, 4.7, 4.5 and 5.4. It also quarters the rate on a long path |
+| Frames from a pool | 8.4, 10.0, 9.8, 8.5, 10.6, 9.7, 7.4 | 7.9, 9.4, 10.4, 8.6, 11.4, 8.2, 8.1 | The p99 beside one stream fell in five of seven pairs, by less than its spread |
+
+The two variants that gain 20 to 35% each lose elsewhere, and neither reaches the target. Short latency is the purpose of the transport, so the bursts stay short.
+
+**Unary calls.** The server's call graph has no caller with over 1.1% of the samples in `memmove` or the allocator, and the largest belong to tonic, `http` and axum.
+
+**The proxies** spend 58% of their samples in the kernel, half of that in context switches and wake-ups. hyper writes a request in two system calls and a response in two. A buffer that flushes
+after the runtime's other tasks was built to join them. The p50 was 662, 736, 668, 717, 736, 759, 622 and 683 µs with it, and 737, 688, 696, 733, 737, 693, 678 and 701 without, so it was deleted.
+
+**The failover of 18.6 ms** did not recur in four more runs (6.1 to 7.6 ms). Four runs without any fault had 4.8 to 9.1 ms, so the worst of 120,000 RPCs is mostly the machine's longest stall.

@@ -64,5 +64,14 @@ Those runs were overloaded, partly because each handed-off send ended its sessio
 **The gate is missed:** one run of three held, and the p99 is at best 1.8 times that of `owner` against a limit of 1.25. Deferral gains nothing here, and may cost latency. It stays for the overloaded case,
 on the evidence of one pair of runs. It starts at the first full batch of packets; starting after four, as the driver's own rule does, is the next thing to measure.
 
+**Deferral alone**, with a switch in one binary, in three alternated runs of 2.5 s. The hypervisor disturbed the first run with deferral.
+
+| | Utilization | Short p99, µs | Refused |
+|---|---|---|---|
+| With (kept) | 0.58, 0.81, 0.80 | Infinite; 942; 206 | 1,120,109; 2,797; 0 |
+| Without | 0.80, 0.76, 0.81 | 12,452; infinite; 174 | 74,952; 317,871; 10,397 |
+
+It refused fewer sends in both undisturbed pairs, and had the only run that held. With it, one of six further runs on two slower machines held.
+
 **What stands in the way.** A hand-off still waits for three transfers of 200 ns in sequence: the writer's position, the reader's load of it, and the slots. A call has 1.75 hand-offs, and most batches hold one.
 Each also waits for the end of one engine's pass and for the next pass of another, and a saturated engine delays the replies of its own calls to every peer.

@@ -87,3 +87,8 @@ calls that were due while it did not run, so the runs had different loads, and t
 
 The cores are saturated, at about 2 ms of CPU per pair including its calls and the router. Under that load few hellos take less than 15 ms, so most pairs probably save only one round trip.
 No system call was removed, and all of them still run on the engines. The CPU per pair and the recovery of 3,600 sessions were not measured again.
+
+## 799 peers of one host
+
+The rig has no mode in which a loaded host restarts or gains peers. As the nearest figure, a temporary timer around `open_flows` measured how long an idle host on two cores needs to connect its 799 peers
+(`tframe bench --peers 799 --attach vhost --cores 2 --link-gbps 2`, wall-clock, on a busy machine). Six starts took 0.57 to 1.26 s, and six with TLS 0.31 to 0.83 s. Why plaintext was slower is not traced.

@@ -2,7 +2,42 @@
 
 The [check](outside-checker.md#the-history-check) is model-written, and so are these traces.
 
-## The latest runs
+## The final code
+
+These checks ran on 3df0995d, after the last change to the code, side by side on 22 cores. **None had a loss, duplicate, corruption, stale delivery or false outcome.**
+
+| Check | Result |
+| --- | --- |
+| `checker/run history --seed 51`, and again with `--tls`: 41 runs of 21 scenarios, on three cores each | 38 have no report. All 49 planted violations were reported |
+| `faults`, in both modes | 14,553 stalls, 27,305 failures and 13 late cancellations, from the first second on. A build and three simulations shared four of their six cores. With the same seed on other cores, both pass |
+| `proxy_drains` | 34 RPCs failed, and 8 in a repetition. The proxies answered `unreachable` with delivery `no`. At each run's reported example, all four targets of that proxy were restarting, which the rule does not excuse. Seed 52 and the run with TLS pass |
+| All 45 runs, with those four repetitions | 90.4 million sends and 8,079 faults |
+| `checker/run soak --seed 51` | 5.2 million messages, 2,122 faults and no violation; at most 47 MiB and 76 descriptors |
+| `tframe faults`, seeds 71,000,000 to 71,199,999: 40,000 with `--tls`, 20,000 with `--tls --forge` and 20,000 with traffic patterns | 2.3 million faults. Four seeds fail, as on 0910a548: [three late failures of replies](bugs/reply-timeout-is-imprecise.md), and [a recovery of 1.15 s](bugs/address-dial-recovers-late.md) |
+| A superseded process that sends to other receivers | No stale delivery |
+| Cancellations with reused tags on four engines | None hit a later send, in 12 million sends and 1,292 moves of peers |
+| Programs of f4fef28: the code of its README and library guide, `scatter_gather` and its three pipe examples | All build unchanged. The first two ran; the pipe examples passed `test_faults.py` on 0910a548 |
+| Its options, JSON fields, metrics, and configuration, network and trace files | None is missing or refused |
+| Fleet records that 571d58f, 3d62bdc and f4fef28 wrote through a kill and a pause | Each merges to the same report as with its own release |
+
+### What the check found before that
+
+34 runs on the commits since 0910a548, 21 of them with the library's debug assertions, had no safety violation and no failed assertion. They found these:
+
+| Scenario, seed | Report | Cause | Change |
+| --- | --- | --- | --- |
+| `faults`, 31 | 232 refusals, and about 3,000 that the rule excused | A log of each onset showed it. One send with a timeout of 357 ms would have expired in a draining backlog, and its refusal started an overload for every timeout up to 5 s. 122 of 129 onsets had no grown queue | f7e80c06; the rule is [stricter](outside-checker.md#the-history-check) |
+| `daemons`, 41 | 20 refusals after an outage | Probably sends with short timeouts, which ended the samples and so cancelled the others' tolerance of a slowdown | 61a2d409 |
+| `faults --tls`, 42 | 411 refusals after a peer's restart | Probably the rerouted backlog, which looked like growth on the successor's new flow | 8e3bebb4 |
+| `shards`, 43 | 343 and 116 refusals in or after an outage | A regression of 61a2d409: one late receipt ended a sample, whose rate predicted an expiry | 738c0e31 |
+| `paths`, 31 and 41 | Silences of 2.3 s after a link flap and a flush | One SYN that waited for ARP made the network count as slow for 5 s. A block 3 s after a flap then took 4.6 s to fall back, against 0.5 at f4fef28 | 5e758b58; `test_link_flap.py` |
+| `fencing`, 42 | Silences of 2.0 s after a flush | The same rule, after a pause during a dial whose SYN-ACK was retransmitted | 7e246328 |
+| `paths`, 41 | 17 `unreachable` failures | The rule: a redial through the load balancer reached a dead backend | The rule accepts that |
+| `shards --tls`, 43 | 12 refusals of long sends during corruption | The rule: for an hour it accepted no long refusal, although the documents do in an overload | It judges both lengths alike |
+
+A wrong guess: the silences came from a block that followed a flush. Fourteen such sequences all recovered in 0.6 s, and the earlier flap was the cause.
+
+## The runs of 16b665e2 and e6877ed2
 
 Both sets used seed 31, seven runs at once on three cores each, beside the fault simulator at idle priority. **No run had a loss, duplicate, corruption, stale delivery or false outcome.**
 `paths`, `black_holes`, `rotations`, `stream_drains`, `proxy_drains` and `fencing_without_tokens` were in neither set.
@@ -12,7 +47,7 @@ Both sets used seed 31, seven runs at once on three cores each, beside the fault
 | 16b665e2, while builds shared the cores | 21, ten with TLS | 40.5 million; 5,612 | 13. Twelve had 3 to 5,218 `backpressure` refusals without a fault. Five of those also stalled, and one had three late cancellations. `cancellations --tls` refused one send as `unreachable` after reconnects of its peer |
 | e6877ed2, on quieter cores | 14, five with TLS; ten repeat a failed run above | 30.9 million; 2,987 | 3. `faults` and `shards` refused 64 and 40 short sends to one peer without a fault at either host. In `late_reads`, a server had no notice of a dead caller 1.6 s after its successor was ready; the reply was refused as `peer_restarted` |
 
-None of these reports is traced. The two `daemons` runs and `fencing --tls` were not repeated. `lossy_paths` met [a known issue](bugs/cut-off-backend-reported-restarted.md).
+The refusals have [since been traced](#what-the-check-found-before-that), and the late notice did not recur. The two `daemons` runs and `fencing --tls` were not repeated. `lossy_paths` met [a known issue](bugs/cut-off-backend-reported-restarted.md).
 
 `checker/run soak` passed on 23596b01: 30 minutes, 5.2 million messages and 2,117 faults, with at most 46 MiB and 112 descriptors.
 

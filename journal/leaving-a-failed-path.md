@@ -31,6 +31,9 @@ Silence alone cannot tell a dead path from a paused peer, so no shorter timeout 
 | Dial from the answered ping's port, and keep the old flow until the new one is bound | Built first. Recovery in 5 to 6 ms on 16 hosts. But a middlebox that blocks framing passes pings, and each attempt then adds an entry. Even two attempts per endpoint overflowed the `all-blocked` table, and 100 messages failed |
 | Reset the flow and dial its 4-tuple; only if that SYN is unanswered, the ping's port | Chosen. A flush and a block cost no entry, and the fallback from a block takes 117 ms instead of over 500. A black hole costs 2 ms more, and one closed entry, which no design avoids |
 
+An unanswered ping shows that the failure depends on the port, so such a flow could skip the dial on its own 4-tuple. That was built and not kept: in nine seeds of the small `black-hole`, recovery took 20 to 25 ms with a mean of 22.8, against 21 to 25
+and 23.1 without it. Most of it is the first probe timeout, which is 8 to 14 ms at that case's 2.5 Gb/s.
+
 Only the initiator dials, so there are no simultaneous dials. A responder's ping makes an idle initiator send a token, and so notice.
 
 A responder's messages used to wait for a new proof of the initiator's address: up to 8 ms, and 5 to 10 more for each probe on the dead path. A prototype made all claim probes eight times faster. Instead the

@@ -217,7 +217,7 @@ violations in a clean history, and each rule reports its own.
 A reply is delivered when it arrives, which the caller's application cannot observe. So the rules bound that time by
 the reply's submission and its receipt, and require that a call whose reply was confirmed never fails.
 
-| Promise of the brief or the docs | Rules |
+| Promise | Rules |
 | --- | --- |
 | Whole, intact, and from the stated sender | `corrupt`, `wrong_length_or_role`, `wrong_sender`, `never_sent` |
 | At most once, at the right receiver | `duplicate`, `wrong_receiver`, `wrong_count_of_tiny_messages` |
@@ -246,7 +246,6 @@ These promises of `docs/guarantees.md` have no rule. Other tests check them:
 | Prompt failure | Its rules allow a wrong address any time up to the timeout | `test_recovery.py` |
 | Host policy, One entry per pair, Bad input, Versions, and a stranger with a live peer's name | It injects none of those | The tests that the guarantees name |
 
-The rule on refusals had two gaps. Any disruption near a send excused its `backpressure` outcome, even one that began later or hit
-only some paths. And a refusal by the send call itself was always excused, so a leaked budget would have passed while a quarter of the
-messages arrived. The first now needs a disruption of all paths in the second before the send. The second needs a disruption in that second at any host, because peers share
-the budget. In the scenarios with bursts or slow readers, refusals must end 7 s after the last fault began.
+The rule on refusals once accepted any disruption near a send as its cause. That hid 3,000 needless refusals in one run, behind the backlogs of outages. A refusal of a send with a timeout of 4 s now
+needs loss, corruption or a lower MTU at one of its hosts in the preceding second, or before an outage in that second. In the scenarios with bursts or slow readers, refusals must end 7 s after the last fault began.
+Those scenarios had no rule on stalls, and so missed a silence of 2.2 s. They now allow a long wait only while other messages on its route succeed.

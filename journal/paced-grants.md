@@ -85,3 +85,55 @@ The last two lose throughput, and kept up under neither rule. In shorter runs, c
 Adding the interrupt delay to the pace's depth gave nothing (0.669), and a depth of 30 bursts 0.706.
 
 **What stands in the way.** Near the p99 of a run with 114 µs, the links' queues are 6 µs. Host 0's receive ring and input take 43, late submission 19, its output 12, and the rig's peers and NIC 23.
+
+## Less slack behind a long queue
+
+**Problem.** On 800 simulated hosts the short p99 was 30.6 µs against a target of 30, and the switches' queues were nearly all of it: 11.3 at the downlink, 9.1 at the uplink and 8.7 at the spine.
+The link's budget bounds the first. Nothing bounded the others, because every flow keeps its slack in whichever queue limits it, and ECMP puts any number of flows on one link.
+
+A model of that takes 45 s: `tframe sim --hosts 64 --engines 6 --duration-ms 40 --warmup-ms 15`, with `rack_size = 16`, `spines = 4` and `oversubscription = 1.25`. Simulated, one change and one run each, in µs:
+
+| Change | Short p99 | Worst receiver | Uplink; spine; downlink p99 | Slowdown p99 | 32-64 KiB p99 |
+|---|---|---|---|---|---|
+| None | 32.1 | 38.1 | 10.2; 10.4; 10.2 | 21 | 297 |
+| A path is empty below 1.5 bursts instead of 3 | 31.7 | 37.1 | 10.6; 10.6; 10.0 | 21 | 303 |
+| A pace depth of 2 bursts instead of 3 | 31.6 | 37.4 | 10.7; 10.9; 9.3 | 20 | 326 |
+| A link slack of 1 burst instead of 2 | 31.7 | 37.1 | 10.4; 10.9; 9.7 | 21 | 237 |
+| The pace follows short traffic eight times faster | 32.1 | 38.1 | 10.0; 10.8; 10.8 | 21 | 291 |
+| A window starts at a tenth of the link instead of a quarter | 31.2 | 36.6 | 9.9; 9.6; 10.0 | 22 | 249 |
+| Shorter messages get no more slack | 30.5 | 36.1 | 9.2; 9.8; 9.8 | 22 | 297 |
+| The target covers half a burst instead of one | 30.7 | 36.4 | 9.3; 9.7; 9.8 | 20 | 240 |
+| Above three bursts of queue, the slack falls as 1 / queue | 27.8 | 32.1 | 7.1; 6.7; 9.7 | 27 | 358 |
+| As 1 / queue² | 27.3 | 31.5 | 6.2; 6.5; 9.4 | 28 | 643 |
+
+So no constant gains much, and the feedback does. It takes nothing from a link's throughput, because it acts only where a queue stands. Its details came from longer runs. The left half is that model from 70 to 120 ms with seed 2,
+and the right half `--hosts 16 --load 0.9 --duration-ms 800 --warmup-ms 600`, which offers 0.887:
+
+| Cumulative | Short p99 | Slowdown p99 | 32-64 KiB p99 | At 90%: utilization | Slowdown p99 | 32-64 KiB p99 |
+|---|---|---|---|---|---|---|
+| None | 32.3 | 39 | 467 | 0.883, 0.880 | 124, 159 | 367, 397 |
+| 1 / queue, down to 0.4 | 28.2 | 43 | 606 | | | |
+| The threshold grows with the fourth root of the remaining bytes' inverse | 28.7 | 37 | 340 | 0.879 | 230 | 1,319 |
+| **Not while the own downlink is full** | 28.8 | 36 | 348 | 0.879 | 211 | 385 |
+| Instead, not while it is 87.5% busy | 30.3 | 35 | 315 | 0.879 | 171 | 416 |
+
+The two figures without the rule at 90% differ only in unrelated changes, so the cost in utilization is within the noise, and that in the slowdown probably is not. A pair at 100 Gb/s delivered 0.803 and 0.807 with the rule, and 0.801 and 0.808
+without. Eight hosts with `lanmark-4x` delivered 0.784 against 0.795 in one interval of 30 ms, and finished 0.6 ms sooner.
+
+Two unit tests then found limits. One segment of a slow peer looks like a queue, so the rule leaves two segments. And a receiver that is polled every 200 ms never got a long message, so the rule applies only beside short messages.
+
+In wall-clock time, with one binary and the rule on and off in turn, a rig of two cores at 4 Gb/s delivered 0.774, 0.775 and 0.775 with it, and 0.775 three times without. Two overloaded one-core hosts on rings at 7 Gb/s delivered
+0.53 to 0.74 with it (mean 0.68), and 0.60 to 0.81 without (mean 0.69), in nine runs each on a busy machine.
+
+## A dominant peer's start
+
+With `dominant-peer`, one peer's short messages alone need 1.2 cores. Its engine was behind until the balancer had seen three intervals of 1 ms and opened a second subflow. One long message must not cost a firewall entry, but
+short messages at that rate are a lasting load, so they now split the peer after the first interval. On 32 simulated hosts with six engines, for 15 ms:
+
+| Intervals before a split | Short p99 | p99 of each 0.75 ms from the start |
+|---|---|---|
+| 3 | 108 | 66, 104, 227, 171, 160, 37 |
+| 2 | 100 | |
+| **1** | 68 | 66, 132, 56, 32 |
+
+The target of 50 would need a split within about 0.3 ms, and so after a burst of 300 messages. That was not built.

@@ -150,3 +150,28 @@ peers that had moved. It now transfers their future messages and keeps only its 
 | `--submit any` | No | 0.77 | 143 | Infinite | Host 0's CPU |
 | `--tls` | No | 0.52 | 3,244 | Infinite | Host 0's CPU |
 | Four cores, at loads of 0.4 to 0.8 | No | 0.33 to 0.40 | 5,177 to 20,316 | Infinite | Host 0's CPU, with 5,000 to 19,000 page faults a second |
+
+## The rig's part of the tail
+
+The breakdown gave the rig's threads 26 to 30 µs of a p99 of 85, and late submission 12 to 16. Most of both is one cause that no thread can avoid.
+
+| A thread that only reads the clock, on each CPU | |
+|---|---|
+| Gaps of over 8 µs | 360 to 590 a second, and 1.0 to 2.6% of the time |
+| The 250 longest, which are the guest's timer ticks | 25 to 53 µs at the median |
+| Their phase within 4 ms | Equal on all CPUs to 1 µs |
+
+So the host, the NIC and the peers all stop together for over 1% of the time. The p99 is a message that met a tick, and the breakdown charges that tick to the stage that the message was in. With real peers on such guests
+it would be the same stage. What the rig can change is how soon its backlog leaves after a tick, and how much it slows the host.
+
+**The vCPUs are hardware threads that the hypervisor moves.** An arithmetic loop took 370 µs on most of them and up to 720 on the others. Alone, 5 of 32 were slow; with all 32 running, over half.
+A cache line's round trip between two vCPUs was 100 or 440 ns, and changed within a second. So choosing CPUs cannot help, and the rig's polling threads slow the host.
+
+| Change | Result |
+|---|---|
+| A shard sends its scheduled messages first, each at once, and its replies last (kept) | Eight cores, two alternated pairs: p99 145 and 91 µs against 565 and 106. A third pair collapsed on both sides. The peers' engines' part fell from 8 to 4 µs in the quietest pair. The machine was noisy, so this is weak evidence |
+| 24 or 32 pause instructions after an empty pass instead of 4 (kept) | On a machine whose hypervisor took up to 12%: 5 of 12 runs held, against 0 of 12. On a quieter one, p99 161 and 77 against 145 and 91. The idle p50 rises by 0.5 µs |
+| 6 NIC threads and 12 shards instead of 8 and 15 (kept) | Three alternated runs of 1.6 s. Eight cores: p99 87, 88 and 91 against 88, 138 and 156. Six cores: all held, at 101 to 109, against two at 107 and 248 |
+| 4 NIC threads and 11 shards | In the same runs, 73, 84 and 89 on eight cores, but only one held on six. Its busiest thread is 80% busy, which a slower machine would exceed |
+| Leaving the peers' lateness out, or running them ahead of the clock | Rejected: either changes what the latency means |
+| The application's own work in the host | Not changed. It is about 13% of a saturated core, in a flat profile: the comparison 2.8%, the histograms 2.0%, the schedule 1.9%, and a copy and a clock reading for each message |

@@ -71,6 +71,35 @@ sustained backlog count as at least as loaded as those that keep up. Three round
 The variant is the reverted commit "Relieve a saturated engine that does less work than the others". Its moves outrun the flow rules, so 7 to 12% of the
 packets were forwarded. It spread the load (the busiest core had 1.07 to 1.10 times the mean on six cores, against 1.15 to 1.56), and with a limit on its rate it may gain.
 
+## Scans of waiting long messages
+
+Under overload, thousands of announced messages wait. Their review ran every 500 ns per message and took about 90, which was 18% of an overloaded core with `key-value`. On four cores, asking each waiting peer for a grant took another 7%.
+While the device has a backlog, both intervals are now 16 times as long. The review then takes 4 to 6%. A message that cannot finish is refused later: by up to 80 ms with 10,000 waiting.
+
+| | Before | After |
+|---|---|---|
+| `key-value`, two cores at 8 Gb/s, shared machine, three alternated runs: utilization | 0.27, 0.26, 0.27 | 0.38, 0.34, 0.25 |
+| Their longest pass, ms | 73, 106, 86 | 10, 14, 59 |
+| Four cores at 25 Gb/s, two alternated runs: utilization. The second column also has a balancer that was not kept | 0.49, 0.62 | 0.68, 0.46 |
+| The same, alternating every 200 ms in three runs: million messages a second | 1.50 | 1.52 |
+| `key-value` on eight cores, in two such runs | 2.01 | 2.06 |
+
+So it helps with many small long messages, and shows no gain on `lanmark`.
+
+**Four cores lose less than their utilization suggests.** They delivered 1.5 of 2 million short messages a second, and a third of the long bytes. By [their costs](shared-link-state.md#where-the-time-goes) that is about 0.63 of the work, where six
+cores that just hold would give four 0.67. Short messages go first, and cost more per byte. The offered load was about 1.5 times the capacity, which was not measured by itself.
+
+## A faster balancer at the start
+
+On six cores the load's first 100 ms or more have a p99 of 10 to 200 ms, because one engine starts with up to 1.5 times the mean. Its pressure rises by only 0.3% a millisecond. A gain that grows with the backlog's duration, up to eightfold, was not kept:
+
+| Six cores, alternated | Held | Moves | Forwarded |
+|---|---|---|---|
+| Four runs of 0.6 s: as kept; faster | 1; 3 | 178 to 299; 237 to 1,069 | |
+| Nine runs of 2 s on a slower machine | 1; 0 | 23 to 155; 60 to 342 a second | 0.1 to 2.2%; 0.6 to 3.8% |
+
+Eight cores on that machine held all six runs, at a p99 of 91 to 99 µs.
+
 ## What stands in the way
 
 - A backlog leaves the cache. On one overloaded core the messages per second varied from 0.5 to 1.6 million with a flat profile, and goodput was a fifth to

@@ -201,11 +201,51 @@ The rig had not held with TLS before. How much of that is due to these changes i
 message near the p99. The peers are not the limit: their busiest thread has a load of 0.73. A third of a short unit's time is the libraries' set-up, which ipsec-mb shows to be avoidable.
 AEGIS would meet the three ratios of rates by these figures, and has no expanded key to miss the cache. It needs a third library and a negotiation that rustls's provider lacks.
 
+## The headroom around the cipher
+
+Nanoseconds of the host's core in `tframe rate --device dpdk`, from one `perf` run each on a shared Zen 3:
+
+| | Short, plaintext | Short, TLS | Segment, plaintext | Segment, TLS |
+| --- | --- | --- | --- | --- |
+| ring, or the checksum | 31 | 170 | 38 | 350 |
+| `memmove` | 10 | 33 | 149 | 178 |
+| tframe's sealing functions | | 37 | | In the rest |
+| The rest | 416 | 508 | 253 | 341 |
+| Total | 457 | 748 | 440 | 869 |
+
+The rest runs the same code in both columns. Its growth is untraced: the keys of 800 peers take 0.9 MB against an L2 cache of 0.5, and single runs differ by a tenth.
+
+| Option | Its limit by this profile | Why it was not built |
+| --- | --- | --- |
+| Seal segments in the device's buffer | 6% of the core: a ratio of 0.51 becomes 0.54 | With nothing at all around the cipher the ratio would be 0.59, and the gate is 0.7 |
+| Remove the copies before ring's seal and open | 5% each | ring's interface works only in place. aws-lc-sys 0.48, the newest, still has no VAES for AVX2 |
+| Prefetch the sealer's key before a send | 0.6% | It gained nothing when it was tried |
+| Shorten the set-up of a unit | Half of a short unit's 170 ns | It is inside ring: three single-block GHASH calls, and loads that wait for its own narrower stores |
+| Send fewer sealed acknowledgments and grants | None | A short message is one packet in both modes, and 4 MiB take 1,702 against 1,674, of which 1.1% are the MACs' bytes |
+
+So the sealing code is unchanged. Five alternated pairs at 3f86d72e on an otherwise idle Zen 3 guest:
+
+| Measure | Plaintext | `--tls` | Ratios | Gate |
+| --- | --- | --- | --- | --- |
+| DPDK, millions of messages/s | 2.26, 2.69, 2.61, 2.83, 2.63 | 1.54, 1.49, 1.61, 1.69, 1.61 | 0.68, 0.55, 0.62, 0.59, 0.61 | 0.6: met by the median |
+| `AF_PACKET`, thousands | 549, 497, 556, 566, 547 | 473, 468, 470, 486, 490 | 0.86, 0.94, 0.85, 0.86, 0.90 | 0.87: missed |
+| Messages of 4 MiB/s | 785, 811, 842, 961, 1,117 | 500, 454, 554, 517, 515 | 0.64, 0.56, 0.66, 0.54, 0.46 | 0.7: missed |
+| The rig on eight cores, p99 in µs | 221, 93, 101, 206, 152 | 186, 234, 179, 401, 1,966 | 0.8, 2.5, 1.8, 2.0, 13 | 1.5: missed |
+| Its refused messages | 0 | 112, 0, 0, 2,499, 69,957 | | 0: missed |
+| Simulated p99 on six cores, three seeds | 24.7, 24.4, 25.0 | 26.5, 26.8, 26.6 | | 50 µs: met |
+
+On the rig, the first core was idle for 0 to 14% of the time in plaintext, and never with TLS.
+
+**Without TLS.** A build of 03f36509 whose tests for a cipher were constants shows what they cost. In the cachegrind run [above](#cost-without-sealing), the endpoint's
+code has 23 more instructions per message, which is 0.6% of a call. The simulator's own code has another 33, although its source is the same. `count_instructions.py caller` gave
+4,019 and 3,999 with the tests, and 4,033 and 4,005 without.
+
 ## Checks
 
 - 12,500 sealed fault schedules audited 44 million nonces without a reuse (simulated). One seed broke a promise, and
   does so without sealing too.
 - 4,000 schedules with `--forge` broke no promise (simulated). `tframe bench --hosts 4 --tls`, with real kernels and 2% of the packets forged for 400 ms, delivered all 64,230 messages once.
+- At 03f36509, 3,000 schedules from seeds 65,000,000 and 65,010,000, half with `--forge`, audited 10 million nonces. Seed 65010847 reports a reply's failure 79 ms late, like [a known issue](bugs/reply-timeout-is-imprecise.md); it was not traced.
 - `checker/run quick --tls` has the results of a plaintext run. Tests with a plaintext client, the dissector or a tool without a configuration stay in plaintext.
 - libFuzzer ran `sealed` 11 million times and `flow` 837,000 times, without a finding.
 

@@ -132,3 +132,22 @@ In wall-clock time their throughput is unproven, so they wait. Three alternated 
 | The same at 12 Gb/s, an overload | 0.365, 0.538, 0.570 | 0.602, 0.267\*, 0.567 |
 
 \* The round with the most stolen time. The last two runs with both changes collapsed on a quiet machine. The NIC queue's p99 fell from 48–82 to 36–58 µs in the other rounds.
+
+## The question for a large machine
+
+Does the [queue-dependent slack](paced-grants.md#less-slack-behind-a-long-queue) meet the targets on 800 and 1,000 hosts, and do the failure cases hold on 128 and 800?
+Smaller runs load the spines differently, and these need 27 GiB or more. One machine with 32 cores and 64 GiB answers it.
+
+Simulated with six engines, from 250 to 350 ms, one run each. The step is that of the [link's shared state](shared-link-state.md), which arrived between the runs.
+
+| Hosts; step | Short p99 | p99.9 | Worst receiver | Slowdown p99 | NIC; uplink; spine; downlink p99 |
+| --- | --- | --- | --- | --- | --- |
+| 800, before the rule; none | 30.6 | 36.6 | 35.6 | 24 | Not recorded; 9.1; 8.7; 11.3 |
+| 1,000; none | 29.4 | 34.6 | 33.8 | 27 | 3.5; 7.3; 7.4; 11.1 |
+| 1,000; 4 µs | 30.0 | 35.3 | 36.9 | 39 | |
+| 800; 4 µs | 29.6 | 34.8 | 34.3 | 36 | 7.3; 6.1; 5.6; 11.0 |
+| **800; 2 µs** | 29.4 | 34.8 | 36.9 | 30.6 | 5.4; 7.0; 6.3; 11.1 |
+
+The worst receiver varies by 3 µs between these runs, while nine in ten stay under 31.3.
+At 90% load on 16 hosts, steps of 0, 2 and 4 µs delivered 0.879, 0.881 and 0.868 of 0.887, so the step is now 2 µs. Letting the shared backlog lag the clock by 4 µs did not help the larger step (0.869).
+All six failure cases pass on 128 hosts, and `black-hole` on 800. [`firewall-flush` does not](bugs/failed-path-is-left-late.md).

@@ -83,6 +83,50 @@ Against f4fef28, in four alternated runs:
 | `bench --hosts 4 --attach vhost --link-gbps 10 --cores 3`, short p99, µs; utilization | 129, 217, 140, 113; 0.785 to 0.788 | 124, 121, 216, 165; 0.775 to 0.786 |
 | `sim --hosts 32`, p99 of the first 60 ms, µs, one run | 27.4 | 24.3 |
 
+## After the higher limits
+
+The rig ran 3df0995d for 10 s, five times on each of two Zen 3 machines; `docs/performance.md` has all twenty runs. Only three had no time taken by the hypervisor, and the first two columns are those.
+
+| | Eight cores, two quiet runs | Six cores, one quiet run | Eight cores, four runs that held with 0.3 to 1.0% suspended |
+|---|---|---|---|
+| **Short p99; the idle p99** | **84, 84; 49, 45** | **133; 46** | **149 to 1,237; 52 to 741** |
+| Short p50 | 19.5, 19.3 | 28.0 | 23 to 25 |
+| Computing | Input 50-51%, output 26, submission 8, application 7, idle 9 | 58, 29, 10, 10, 0 | 53-54, 28, 9-10, 8-9, 1-2 |
+| A typical message waits for | Host 4 µs, link queues 2, peers and rig 3 | 11, 3, 3 | 7-8, 2-3, 4 |
+| Near the p99 | Ring and input 17-18 µs, late submission 11-13, output 7-8, link queues 5-6, peers and rig 30-33 | 74, 15, 10, 8, 20 | 42-325, 18-140, 16-81, 11-187, 75-573 |
+
+The sampled shares can add up to over 100%.
+
+**What stands in the way.** The quiet p99 has not changed, and neither has the rig's part of it: it is [the guests' timer tick](rig.md#the-rigs-part-of-the-tail). Eight cores now hold while the hypervisor takes 1% on one machine, and failed at 0.8% and more on the other.
+Six cores are saturated even on a quiet machine, so any neighbour overloads them. Most refusals are now by the admission rule, and last for most of a run.
+
+Three alternated runs on machine B, which other guests disturbed throughout. So they do not show whether this code is slower than f4fef28. The last column is one pair on a quiet machine, with the code of half an hour earlier.
+
+| | f4fef28 | 3df0995d | Quiet: f4fef28; new |
+|---|---|---|---|
+| `demo --link-gbps 1`, short p99, µs | 276, 1,450, 987 | 251, 2,589, 1,384 | 268; 244 |
+| `rate`, thousand calls/s | 243, 124, 98 | 208, 167, 171 | 244; 278 |
+| `rate --device dpdk`, million calls/s | 0.98, 0.66, 0.85 | 0.75, 0.80, 0.76 | 0.92; 1.43 |
+| `bench --hosts 4 --attach vhost --link-gbps 10 --cores 3`, short p99, µs | 2,261, 33,554, infinite | 148, infinite, 38,535 | 157; 108 |
+| Its utilization | 0.79, 0.71, 0.69 | 0.75, 0.52, 0.63 | 0.78; 0.78 |
+| `sim --hosts 32`, p99 of the first 60 ms, µs, one run | 27.4 | 24.2 | |
+| `rate --device dpdk --cores 4`, million calls/s | | 3.1, 3.1, 3.3 | |
+| `rate --device dpdk --peers 6 --size 4194304`, Gb/s | | 22, 19, 20 | |
+
+**Tuned eRPC** (`de83dab3`, [as before](dpdk-device.md#against-erpc)) made 1.71, 1.42 and 1.64 million calls a second after each of those rounds, which is twice this code's rate. It had the same virtio back end, 800 sessions to four servers,
+200 to 1,000 bytes each way, and verified every reply. Its DPDK memory did not get huge pages. Its switch copies frames directly between the ports, whereas `rate` passes them through a ring.
+
+### A third machine, alternated with 0910a548
+
+10 s runs, five of each, in this order. Other guests disturbed the first two rounds, and the third run of 0910a548 on eight cores. The later code also has the rig's own changes, so the gain is not the host's alone.
+
+| | Held | Short p99, µs | Idle p99, µs | Refused, thousands |
+|---|---|---|---|---|
+| 0910a548, eight cores | The fourth | 35,914; 641,729; 106,955; 73; 90 | 250; 42; 2,900; 43; 35 | 5, 264, 361, 0, 20 |
+| 3df0995d's code, eight cores | All | 1,769; 2,523; 72; 64; 64 | 379; 3,195; 40; 35; 34 | 0 |
+| 0910a548, six cores | All but the second | 467; infinite; 119; 89; 87 | 150; 1,769; 2,621; 41; 37 | 0; 3,836; 0; 0; 0 |
+| 3df0995d's code, six cores | The last three | Infinite; infinite; 75; 70; 71 | 170; 39; 42; 35; 35 | 364; 1,552; 0; 0; 0 |
+
 ## On 500 machines
 
 One machine cannot show whether separate kernels connect from cold and carry `lanmark`, up to which rate, and why the last of them are last. **800 machines were refused, and 500

@@ -9,7 +9,7 @@ import pytest
 from test_daemon import open_listener, start_attached_pair
 
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, encode_version
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Destination, by_address
 from tframe_checker.network import DESTINATION_NAT_HOOK, PORT, Host
@@ -98,15 +98,7 @@ def test_daemon_reads_no_sequence_number_in_repair_mode(lab: Lab) -> None:
 
 
 @pytest.mark.parametrize(
-    "rule",
-    [
-        "oifname lo accept",
-        "oifname lo drop",
-        "ip ttl set 64",
-        pytest.param(
-            "oifname lo drop; ip ttl set 64", marks=expect_failure("attached-syn-reset-out-of-window")
-        ),
-    ],
+    "rule", ["oifname lo accept", "oifname lo drop", "ip ttl set 64", "oifname lo drop; ip ttl set 64"]
 )
 def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab, rule: str) -> None:
     network = lab.create_network()
@@ -134,23 +126,44 @@ def test_reset_that_withdraws_a_clients_syn_is_in_the_window(lab: Lab, rule: str
     lab.cluster.wait_until(lambda: expected <= list_sequences("rst"), 20, "RST for each SYN")
 
 
-def test_daemon_stops_its_second_syns_on_a_host_that_translates_ports(lab: Lab) -> None:
-    """Each second SYN would get another source port, and so take another firewall entry."""
+@pytest.mark.parametrize("rule", ["", "ip ttl set 64"])
+def test_resets_withdraw_a_clients_syns_on_a_host_that_translates_ports(lab: Lab, rule: str) -> None:
+    """A RST with another port or sequence number than its SYN would leave a firewall entry."""
     network = lab.create_network()
     namespace = network.hosts[0].namespace
-    namespace.set_rules("host", "oifname lo drop", hook="output priority 0")
+    namespace.set_rules("host", "oifname lo drop", rule, hook="output priority 0")
     # No dial port is in this range, so the translation never keeps a port.
     namespace.set_rules("nat", "ip protocol tcp masquerade to :2000-3000", hook="postrouting priority srcnat")
+    network.hosts[1].namespace.set_rules("silent", "ip protocol tcp drop", hook="input priority 0")
+    network.enable_firewall()
+    flags = ("syn", "rst")
     network.set_rules(
-        "second_syns", "tcp flags syn ip ttl 1 counter name hits", hook="prerouting priority -301"
+        "dials",
+        *(f"tcp flags {flag} add @{flag}_segments {{ tcp sport . tcp sequence }}" for flag in flags),
+        hook="prerouting priority -300",
+        objects="\n".join(
+            f"set {flag}_segments {{ typeof tcp sport . tcp sequence; flags dynamic; }}" for flag in flags
+        ),
     )
-    network.set_rules(
-        "dials", "tcp flags syn ip ttl > 1 counter name hits", "drop", hook="prerouting priority -300"
-    )
+
+    def list_segments(flag: str, increment: int = 0) -> set[tuple[int, int]]:
+        listing = network.router.run_command(f"nft list set ip dials {flag}_segments")
+        pairs = re.findall(r"(\d+) \. (\d+)", listing)
+        return {(int(port), (int(sequence) + increment) % 2**32) for port, sequence in pairs}
+
     client = Daemon(lab, network.hosts[0], "engines = 1").start_client("client")
     lab.cluster.send(client, Destination(f"{network.hosts[1].address}:{PORT}", "absent"), 100, 60_000)
-    lab.cluster.wait_until(lambda: network.get_hit_count("dials") >= 6, 20, "sixth dial")
-    assert network.get_hit_count("second_syns") == 1
+    # The first dial shows that the host translates ports.
+    lab.cluster.wait_until(lambda: list_segments("rst"), 20, "RST")
+    first_syns = list_segments("syn", 1)
+    lab.cluster.wait_until(lambda: len(list_segments("syn", 1) - first_syns) >= 10, 20, "five further dials")
+    expected = list_segments("syn", 1) - first_syns
+    lab.cluster.wait_until(lambda: expected <= list_segments("rst"), 20, "RST for each SYN")
+    # The first dial and the current one.
+    dump_command = "conntrack --dump --proto tcp --state SYN_SENT"
+    lab.cluster.wait_until(
+        lambda: len(network.router.run_command(dump_command).splitlines()) <= 2, 10, "two half-open entries"
+    )
 
 
 def test_lingering_stream_delays_no_other_client(lab: Lab) -> None:

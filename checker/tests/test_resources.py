@@ -7,7 +7,7 @@ import pytest
 
 from tframe_checker import deny_socket_option
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address
 from tframe_checker.network import PORT, Network
@@ -85,7 +85,6 @@ def check_congested_route(
     require_promise(outcomes == {CONFIRMED_FRAMED}, f"outcomes on the idle interface: {outcomes}")
 
 
-@expect_failure("slow-route-stops-device-in-user-namespace", is_race=True)
 @pytest.mark.full
 def test_congested_route_fails_no_other_send_without_capabilities(lab: Lab) -> None:
     """Whether the flows' windows fill the send buffer depends on their timing and on net.core.wmem_max."""

@@ -9,7 +9,7 @@ import pytest
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import Daemon
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab, Pair
 from tframe_checker.load import Load, by_address, by_name
 from tframe_checker.network import DESTINATION_NAT_HOOK, HOST_INTERFACE, PORT, Host
@@ -393,9 +393,7 @@ def test_only_the_denied_flow_ends_at_a_rule_before_the_local_table(links: TwoLi
         "attached",
         "attached_late_change",
         "attached_short_pause",
-        pytest.param(
-            "attached_undetected_pause", marks=expect_failure("running-sender-passes-new-route", is_race=True)
-        ),
+        "attached_undetected_pause",
     ],
 )
 @pytest.mark.usefixtures("raise_priority")

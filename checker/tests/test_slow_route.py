@@ -2,7 +2,7 @@
 
 import pytest
 
-from tframe_checker.known_issues import expect_failure, require_promise
+from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import by_address
 from tframe_checker.network import HOST_INTERFACE
@@ -11,7 +11,6 @@ from tframe_checker.process import build_affinity_wrapper, split_cores
 
 
 @pytest.mark.full
-@expect_failure("slow-route-leaves-small-grants", is_race=True)
 def test_long_messages_to_90_peers_finish_after_a_slow_route(lab: Lab) -> None:
     network, cluster = lab.create_network(), lab.cluster
     host, sink_host = network.hosts

@@ -113,10 +113,15 @@ async fn killed_server_fails_its_streams_with_or_without_a_successor() {
             }
         })
         .await;
-        if successor.is_some() {
+        if let Some(successor) = successor {
             flight::get_batches(channel.clone(), 3, 10_000)
                 .await
                 .unwrap();
+            // The next server's first call would fail as `peer_restarted` on the flow of an undetected kill.
+            let mut streams = flight::open_idle_streams(channel.clone(), 1).await.unwrap();
+            drop(successor);
+            let status = limit_duration(streams[0].message()).await.unwrap_err();
+            assert_eq!(status.code(), Code::Unavailable, "{status}");
         }
     }
 }

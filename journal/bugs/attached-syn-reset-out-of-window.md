@@ -1,6 +1,6 @@
 # The RST that withdrew an attached endpoint's SYN was out of the window
 
-Fixed, unless the host drops the client's loopback packets and also rewrites hop limits or source ports. [The fix for repair mode](client-socket-in-repair-mode.md) caused it.
+[The fix for repair mode](client-socket-in-repair-mode.md) caused it.
 
 **Found by** a model's comparison of the manual's versions. A firewall that checks a RST's sequence number kept the half-open entries of an attached endpoint's unanswered dials until they timed out.
 
@@ -17,6 +17,13 @@ Fixed, unless the host drops the client's loopback packets and also rewrites hop
 
 **Cost.** One packet socket per device, whose filter rejects each incoming packet at its second instruction. Each unanswered dial takes a SYN and a RST on the loopback interface, or else to the first hop.
 
-**Open.** If such a host [sets the hop limit](second-syn-leaves-half-open-entries.md), the daemon does not recognize the SYN to the peer. If it randomizes source ports, that SYN [replaces the first one's mapping](masqueraded-second-syn-takes-entry.md), so the daemon stops sending it. In both cases the RST has 0, which Linux accepts. The test's last case is an expected failure.
+**Hosts that also rewrite packets** first kept the RST with 0.
 
-**Test.** `test_reset_that_withdraws_a_clients_syn_is_in_the_window` in `checker/tests/test_daemon_isolation.py`, and `reset_of_a_shared_socket_has_the_next_sequence_number_of_its_own_connection`. `test_daemon_reads_no_sequence_number_in_repair_mode` took the 0 as its evidence, and now traces the daemon's system calls.
+| The host | Problem | Fix |
+|---|---|---|
+| [Sets the hop limit](second-syn-leaves-half-open-entries.md) | The capture recognized the SYN to the peer by its hop limit | An MSS of 88 marks it, which clamping never raises. `tcp_disconnect` clears `TCP_MAXSEG`, so it is set after that; the first attempt set it before |
+| Randomizes source ports | A SYN with another sequence number [replaces the first one's mapping](masqueraded-second-syn-takes-entry.md), and a RST ends an unanswered one | A RST with 0 goes first, and its capture shows the first mapping. The RST with the right number then has those addresses |
+
+A device learns of such a translation from its first second SYN, so that one dial's entry still stays until its timeout. Asking ctnetlink for the mapping would avoid this, but misses other zones, and leaves no RST that passes a chain which drops INVALID packets.
+
+**Test.** `test_reset_that_withdraws_a_clients_syn_is_in_the_window` and `test_resets_withdraw_a_clients_syns_on_a_host_that_translates_ports` in `checker/tests/test_daemon_isolation.py`, and `reset_of_a_shared_socket_has_the_next_sequence_number_of_its_own_connection`. `test_daemon_reads_no_sequence_number_in_repair_mode` took the 0 as its evidence, and now traces the daemon's system calls.

@@ -22,6 +22,13 @@
 No setting ended the failures, and none was kept. The last does the least needless work, but a fixed limit of one dial would slow every start and recovery on hosts with spare CPU. A limit
 that follows the handshakes' duration was not tried. A prototype with a cheaper handshake (13 packets instead of 19, and announced probes) failed no call in most runs, but it replaces the wire format and the control plane.
 
-**Fix.** [Timeouts that follow the delays of other connections](../cold-start.md#slow-networks). No call failed in three runs of c11df59. Late hellos have had less effect since, and that was not measured again, so the test is still an expected failure.
+**Fix.** [Timeouts that follow the delays of other connections](../cold-start.md#slow-networks). No call failed in three runs of c11df59. Late hellos have had less effect since, and calls fail again on a busy Zen 3 machine (release builds, no fallback):
+
+| Calls/s | Calls made | Failed | Replied p99, s | Framed packets |
+| --- | --- | --- | --- | --- |
+| 20 | 29,903; 28,427 | 0; 9 | 2.6; 2.6 | 330,577; 318,550 |
+| 30 | 34,726; 30,323; 41,571 | 1,165; 877; 450 | 4.6; 4.8; 3.6 | 457,819; 404,862; 435,971 |
+
+That is 10 to 13 framed packets per call. The profile is flat: framed sends take 26% of the busy time, raw sends 11%, and `connect`, stream writes, `ppoll` and page faults 4 to 5% each.
 
 **Test.** That test saturates three cores, so only `checker/run full` and `benchmark` run it.

@@ -1,16 +1,23 @@
-# Long messages with short timeouts get no goodput at a CPU-bound receiver (open)
+# Long messages with short timeouts got no goodput at a CPU-bound receiver
 
 - **Found by** a model-run simulation during [the fix for long calls in an overload](link-overload-long.md). aa69945 has it too.
-- **Symptom.** Senders offer 1 MiB messages to a receiver whose CPU cannot fill its 1 Gb/s link. Nearly all fail, although one alone takes 12 ms.
+- **Symptom.** Senders offered 1 MiB messages to a receiver whose CPU cannot fill its 1 Gb/s link. Nearly all failed, although one alone takes 12 ms.
+- **Cause,** from a trace of the grants. The queue at the core counts as host delay, so the link had no measured limit, and a message was taken to need no time. Every message started, and all expired part-way.
+  Windows also cover that delay, so up to 2 MB were granted and on their way, and only bytes without a grant counted as ahead of a new message.
+- **Fix.** While the core's queue holds 64 KiB, a message starts behind others only if it can finish at the highest rate that the host has received. Their granted bytes then count too.
+  That rate refuses nothing and never delays a lone message: [an earlier admission by the service rate](../overload.md#many-long-senders) refused messages at half of their timeout.
 
-| Simulated with `--device packet`, seed 1 | `--cost-scale` | Timeout | Goodput | Refused share of the failures |
-| --- | --- | --- | --- | --- |
-| 8 senders, twice the link | 18 | 50 ms | 1.00 | 1.00 |
-| 8 senders, the link's rate | 25 | 50 ms | 0.04 | 0.12 |
-| | 25 | 500 ms | 0.84 | 0.40 |
-| 100 senders, ten times the link | 25 | 50 ms | 0 | 0.85 |
-| | 25 | 500 ms | 0.33 | 0.46 |
+Goodput as a share of the link, simulated with `--device packet`, seeds 1 to 3:
 
-- **Cause,** by reading. A message is admitted if it can finish at the link's rate. The receiver is slower, so it starts messages that then expire part-way.
-- **Why it is open.** An earlier admission by the measured service rate [refused messages at half of their timeout](../overload.md#many-long-senders). That rate also falls with slow senders. No other fix was tried.
-- **Test.** `long_messages_with_short_timeouts_keep_the_goodput_of_a_cpu_bound_receiver` in `crates/tframe-lab/src/sim/scenarios/deadlines.rs` is the expected failure, in virtual time.
+| Senders; offer; timeout; `--cost-scale` | Before | Granted bytes count a third | **They count fully** |
+| --- | --- | --- | --- |
+| 8; the link's rate; 50 ms; 25 | 0.02, 0.02, 0.04 | 0.89, 0.96, 0.91 | 0.91, 0.96, 1.00 |
+| 100; ten times; 50 ms; 25 | 0, 0, 0 | 0.22, 0.46, 0.48 | 0.55, 0.55, 0.55 |
+| 100; ten times; 500 ms; 25 | 0.21, 0.10, 0.15 | 0.61, 0.76, 0.71 | 0.86, 0.76, 0.73 |
+| 8; the link's rate; 100 ms; 50 | 0, 0, 0 | 0.47, 0.19, 0.45 | 0.49, 0.51, 0.53 |
+| The same with a stated rate | 0, 0, 0.02 | 0.51, 0.38, 0.49 | 0.49, 0.47, 0.51 |
+
+With a cost scale of 50 the core carries about half of the link. At ten times the link's rate it also has to refuse the excess. With a threshold of 128 KiB, the first row had 0.70 from the rate alone, and 0.76 with
+the granted bytes (seed 1). A threshold of 16 KiB changed nothing beyond the noise. No real process was measured.
+
+**Test.** `long_messages_with_short_timeouts_keep_the_goodput_of_a_cpu_bound_receiver`, in virtual time.

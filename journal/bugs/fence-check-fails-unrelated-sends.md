@@ -1,4 +1,6 @@
-# The fence check fails sends to unrelated peers (partly open)
+# The fence check fails sends to unrelated peers
+
+**Closed.** [Fail-stop fencing](../fail-stop-fencing.md) replaced the fence by address. The text below describes the state before that.
 
 - **Found by** a model-run test of the fixes to the fence. It is a regression from [one of them](fence-skips-advertised-port.md), which stays because it prevents a wrong delivery.
 - **Symptom.** An endpoint that a peer behind NAT had superseded failed its first fail-fast send to each later default-named peer.

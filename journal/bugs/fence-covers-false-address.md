@@ -1,4 +1,6 @@
-# A fence covers a falsely advertised address (open)
+# A fence covers a falsely advertised address
+
+**Closed.** [Fail-stop fencing](../fail-stop-fencing.md) replaced the fence by address. The text below describes the state before that.
 
 **Found by** the fault simulator, in 4 of 200,000 seeds. A superseded endpoint refused a peer with a default name that had never superseded it. Its sends failed explicitly, with `Rejected`.
 

@@ -1,4 +1,6 @@
-# A fence denial outlasted the outage of the fenced address (partly open)
+# A fence denial outlasted the outage of the fenced address
+
+**Closed.** [Fail-stop fencing](../fail-stop-fencing.md) replaced the fence by address. The text below describes the state before that.
 
 - **Found by** a model-run test of [the fix for endless retries](fence-retries-fill-firewall.md), of which it was a regression.
 - **Symptom.** After one rejected send during a 3 s outage of the fenced address, the pair's next send was rejected too, 5 or 20 s after the outage (8 of 8 runs).

@@ -1,4 +1,4 @@
-# A firewall's resets failed sends to a paused or partitioned client (open on kernel TCP)
+# A firewall's resets failed sends to a paused or partitioned client
 
 - **Found by** the simulator: seeds 341 and 2686 of `tframe faults --traffic firewalled-client-strict,flow-churn`, 2 of 3,000.
 - **Symptom.** A one-way firewall answers SYNs to a client with resets. While that client was paused or partitioned, a server's sends by name failed as `unreachable`, with delivery `no`, although their timeouts outlasted the fault.
@@ -7,8 +7,11 @@
 - **Cost.** If a client that was never idle exits and no RST reports that, sends to its name take their timeout, also after the first 11 s.
 - **Tests.** `send_to_a_firewalled_client_outlasts_a_pause` and `send_to_a_firewalled_client_outlasts_repeated_partitions` in `crates/tframe-lab/src/sim/faults/traffic/tests.rs`.
 
-## What remains
+## On kernel TCP
 
-On kernel TCP, a client may reset its stream and then be paused or cut off for over 1 s while its firewall's resets still pass. `send_to_a_firewalled_client_outlasts_a_reset_stream` in `crates/tframe-proto/tests/connections/redials.rs` is the expected failure.
+A client may reset its stream and then be paused or cut off for over 1 s while its firewall's resets still pass. The server then gets a RST on the stream and a RST for each SYN, as from a killed client without a firewall.
 
-The server gets a RST on the stream and a RST for each SYN, exactly as from a killed client without a firewall. A send to a closed port must fail promptly, so no rule serves both runs. A firewall that drops SYNs avoids it.
+The two runs differ earlier: only the first has had a dial-back test refused while the client was connected. After such a refusal no later one counts, however the path ends. A stream requests that test after 300 ms even if it is busy.
+
+- **Cost.** Sends to a killed client behind such a firewall take their timeout instead of 1 s. A busy stream costs one probe or test connection, as an idle one did. In a pair's first 600 ms the test has no result yet.
+- **Tests.** `send_to_a_firewalled_client_outlasts_a_reset_stream` and `send_to_a_firewalled_client_that_was_never_idle_outlasts_a_reset_stream` in `crates/tframe-proto/tests/connections/redials.rs`.

@@ -19,6 +19,6 @@
 
 **Cost.** A message with little time waits longer for others to finish before it starts. In 17 simulated overloads with 100 or 200 senders of long messages, the factor lowered no goodput.
 
-**Remains.** If the receiver's CPU cannot fill the link, [goodput is still near 0](cpu-bound-receiver-loses-long-goodput.md).
+A receiver whose CPU cannot fill the link needed [a further fix](cpu-bound-receiver-loses-long-goodput.md).
 
 **Test.** `long_messages_of_slow_hosts_fill_an_overloaded_link`, in virtual time. Its goodput is 0.78 at aa69945, 0.89 with the first change and 0.975 with both, against a bound of 0.9.

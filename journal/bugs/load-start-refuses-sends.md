@@ -35,4 +35,6 @@ that sooner. Each column is one alternated series at 15 Gb/s. No change was kept
 
 Padded bursts ([direct-endpoint.md](../direct-endpoint.md)) add 10% to the bytes of this run. What else 3d62bdc does better was not found.
 
+**With [four times the limit](../stalls-and-refusals.md)**, 1 of 15 runs on a quiet machine refused sends (4,657), and 8 of 15 on one whose hypervisor took up to 12% of the time. The backlog remains: the short p99 was 10 to 180 ms.
+
 **Test.** `test_start_of_a_load_at_15_gbps_refuses_no_send` is the expected failure, in `checker/run full` and `benchmark`.

@@ -17,4 +17,7 @@ On 8 hosts for 20 s, 10 messages failed. Aging the priorities of senders and rec
 
 None was kept. [Starting fewer messages at once](link-overload-long.md) gained nothing either: seeds 1 and 2 fail 41 and 44, against 36 and 44 without its factor. A prototype whose grants carried that rank, with a reworked grant controller, failed at most one in the simulator, but still 29 on the 16 machines.
 
+In the test's own run, all eight refused messages had yielded to recent ones on a saturated downlink. Without yielding, 4 failed; with 20 times faster aging too, 2; and in nearly the order of arrival, 4 again, at a p99 of 4 s
+for messages of 64 KiB. So no order that was tried carries that run, and a fix probably has to lower the overhead of short messages, which take 1.5 packets each.
+
 **Test.** `no_message_fails_at_80_percent_of_100_mbps` is the expected failure, in virtual time.

@@ -1,4 +1,6 @@
-# Lost SYNs bypassed the fence check (partly open)
+# Lost SYNs bypassed the fence check
+
+**Closed.** [Fail-stop fencing](../fail-stop-fencing.md) replaced the fence by address. The text below describes the state before that.
 
 - **Found by** a model-run test of the fixes to the fence. It was the remainder of [an earlier bug](fence-skips-advertised-port.md).
 - **Symptom.** A default-named receiver without `advertised_address` restarted with another private address, and dialled a sender that it had superseded. If two SYNs to its forwarded port were lost, it delivered that sender's messages by name (10 of 10, in 4 of 4 runs).

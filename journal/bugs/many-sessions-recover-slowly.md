@@ -14,6 +14,16 @@
 
 With more cores for the peers, an earlier development build took [at most 1.17 and 2.12 s](../silent-connections.md), and no message failed.
 
-- **Cause.** Not traced. A round without a fault already takes most of the second or more. Probably late answers then cause redials and fallbacks, which need more CPU time, as in a [cold start](cold-start-fails-calls.md).
+Later runs had five cores for the peers and the router, on a busy Zen 3 machine. No message failed.
+
+| Wall-clock | A round without a fault, s | Recovery, s | Of 28,800 messages, on kernel TCP |
+| --- | --- | --- | --- |
+| Partition | 0.41, 0.77, 0.38 | 0.98, 1.27, 1.01 | 4, 4, 0 |
+| Pause | 0.72, 0.43, 0.76, 1.18, 1.18 | 2.97, 1.57, 2.15, 2.60, 2.47 | 4, 132, 33, 216, 12 |
+
+In a profile of the fourth recovery from a pause, all seven cores were 96% busy. Softirqs took 54% of their time, which overlaps with the sends. Raw sends, such as pings and their answers, took 13%, and
+framed packets 7% on the paused host and 15% on its peers. Opening and closing sockets took 5% and 3%.
+
+- **Cause.** Not traced further. A round without a fault already takes most of the second or more. Probably late answers then cause redials and fallbacks, which need more CPU time, as in a [cold start](cold-start-fails-calls.md).
 - **Attempts.** Pings instead of redials ended the failures after a pause; see [silent-connections.md](../silent-connections.md). Nothing further was tried.
 - **Test.** That test, in `checker/tests/test_recovery.py`, is an expected failure in `checker/run full`. A wrong delivery, or a failure before the fault or after a pause, still fails it. `checker/run benchmark` enforces the target and allows no failed send.

@@ -1,4 +1,6 @@
-# Another ingress address admitted the receiver's replacement (partly open)
+# Another ingress address admitted the receiver's replacement
+
+**Closed.** [Fail-stop fencing](../fail-stop-fencing.md) replaced the fence by address. The text below describes the state before that.
 
 - **Found by** a model-run test of [the fix for silent ports](silent-port-admits-rescheduled-receiver.md).
 - **Symptom.** A default-named receiver advertised another IP address than its NAT's source address. A sender sent to it only by name, and was superseded. The receiver's replacement connected from a third address before the port moved to it, and delivered that sender's message (4 of 4 runs). With one IP address, or with sends by address, 0 of 12 did.

@@ -7,4 +7,4 @@
 - **Cost.** Messages that may have reached a hung backend wait for their timeout, as they do without a load balancer.
 - **Test.** `paused_backend_gives_peer_restarted_only_if_it_exits` in `crates/tframe-proto/tests/connections/redials.rs`.
 
-An unanswered SYN still gives `peer_restarted`. A backend that is cut off looks the same as one that was powered off, or whose own address is private, and for those a backend change is promised to fail the messages.
+[An unanswered SYN](cut-off-backend-reported-restarted.md) was a separate bug.

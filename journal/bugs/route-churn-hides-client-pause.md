@@ -8,7 +8,7 @@
 
 **Fix.** After a suspension, a pause, or a ping that the client left unanswered for 5 ms, each flow that has not been compared with the last change is compared before its next packet. So a sparse sender waits for one comparison, and the limit of 250 ms on the wait is gone.
 
-A model's review found that the first version missed pauses below the 100 ms of a suspension: 3 to 5 of 8 flows delivered after one of 50 ms. A pause below 30 ms still counts as running, and a running sender's flows are [compared in the background](running-sender-passes-new-route.md).
+A model's review found that the first version missed pauses below the 100 ms of a suspension: 3 to 5 of 8 flows delivered after one of 50 ms. A pause below 30 ms still counted as running, so the detection was later [replaced by the prefixes of the changes](running-sender-passes-new-route.md).
 
 **Cost.** The packet that finds a denial is dropped, so its message fails as `unknown` instead of `no` (24 of 100). An idle client that sends on all its flows just after a change waits for their comparisons, within a quarter of its worker's time.
 

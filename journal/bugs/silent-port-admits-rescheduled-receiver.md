@@ -1,4 +1,6 @@
-# A silent advertised port admitted the receiver's replacement (partly open)
+# A silent advertised port admitted the receiver's replacement
+
+**Closed.** [Fail-stop fencing](../fail-stop-fencing.md) replaced the fence by address. The text below describes the state before that.
 
 - **Found by** a model-run test of fences behind NAT.
 - **Symptom.** A default-named receiver behind NAT advertises its forwarded port, dials a sender, supersedes it and exits. Its replacement, at another IP address and advertising another one, connects before the port moves to it. It then delivered the superseded sender's messages by name: 5 of 5 runs if the sender only ever sent by name, and 4 of 4 if it last sent to the address before a restart of its daemon.

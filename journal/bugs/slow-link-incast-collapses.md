@@ -13,5 +13,11 @@
 | B: probes are 130 ms apart after the third | 0 | 0 |
 | C: flows start with a hundredfold probe allowance, up to its limit | 0 | 0 |
 | A, B and C | 0 to 0.08 | 2 |
+| D: a probe that D-SACK shows as needless gives a round-trip sample | 0 | 3 |
+| D, with a back-off of up to 100 ms | 0 | 3 |
+| A back-off of up to 400 ms | 0 | 3 |
+
+A trace of D shows why samples come too late. In the first 150 ms, new messages and their first probes put 430 ms of work on the link. An acknowledgment of a first copy is then taken for that of its probe, so the flow
+finds further losses and halves its allowance. When the last three rows were measured, the unchanged code was not rerun for the last column.
 
 None was kept. They also leave fewer than five probes before a stall, so random loss would end flows or a block would be noticed later. A fix probably needs a signal of congestion from the receiver.

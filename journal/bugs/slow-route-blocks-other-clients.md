@@ -12,4 +12,4 @@
 
 **Test.** `test_congested_route_of_one_client_fails_no_send_of_another` in `checker/tests/test_resources.py`, and `stalled_bytes_are_exempt_until_they_leave`.
 
-**Remains** [in a user namespace](slow-route-stops-device-in-user-namespace.md).
+It needed a further fix [in a user namespace](slow-route-stops-device-in-user-namespace.md).

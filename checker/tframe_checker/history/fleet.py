@@ -223,15 +223,19 @@ class Fleet:
 
     @contextmanager
     def log_disruption(
-        self, *hosts: int, ends_sessions: bool = False, is_partial: bool = False, recovery_s: float = 0
+        self,
+        *hosts: int,
+        ends_sessions: bool = False,
+        is_partial: bool = False,
+        is_impairment: bool = False,
+        recovery_s: float = 0,
     ) -> Iterator[None]:
         """Excuses delays at hosts during the block, and for recovery_s after it."""
         start = read_clock()
         yield
         end, mask = read_clock() + int(recovery_s * 1e9), sum(1 << host for host in hosts)
-        self.log_event(
-            "disruption", start=start, end=end, hosts=mask, ends_sessions=ends_sessions, is_partial=is_partial
-        )
+        effects = {"ends_sessions": ends_sessions, "is_partial": is_partial, "is_impairment": is_impairment}
+        self.log_event("disruption", start=start, end=end, hosts=mask, **effects)
 
     def stop(self) -> None:
         """Ends the load, and kills the processes once no message is likely to be open."""

@@ -532,7 +532,6 @@ fn remote_handler_calls_another_client_of_its_callers_daemon_during_the_drain() 
 
 /// See journal/bugs/idle-client-shut-down-waits-for-drain.md.
 #[test]
-#[should_panic(expected = "the shutdown waits for the call of another client")]
 fn idle_client_shuts_down_during_a_call_that_holds_the_daemons_drain() {
     let mut host = Host::start();
     let (server, idle) = (host.bind_endpoint(), host.bind_endpoint());

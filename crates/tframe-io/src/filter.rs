@@ -229,8 +229,9 @@ pub(crate) fn build_probe_filter(address: SocketAddr) -> Vec<SockFilter> {
         .assemble()
 }
 
-/// Returns the filter of a datagram packet socket that passes outgoing SYNs to port 0 or with `hop_limit`.
-pub(crate) fn build_sequence_filter(address: IpAddr, hop_limit: u8) -> Vec<SockFilter> {
+/// Returns the filter of a datagram packet socket that passes outgoing SYNs to port 0 or with `mss`, and
+/// outgoing RSTs with sequence number 0 and no ACK.
+pub(crate) fn build_sequence_filter(address: IpAddr, mss: u16) -> Vec<SockFilter> {
     let layout = headers::IpLayout::for_address(address);
     Program::default()
         .load_metadata(libc::SKF_AD_PKTTYPE)
@@ -239,12 +240,16 @@ pub(crate) fn build_sequence_filter(address: IpAddr, hop_limit: u8) -> Vec<SockF
         .require_equal(layout.ethertype)
         .load(BPF_B, layout.protocol)
         .require_equal(headers::PROTOCOL_TCP)
-        .load(BPF_H, layout.header_bytes + tcp::DESTINATION_PORT)
-        .jump(BPF_JEQ, 0_u8, Skip(2), NEXT)
-        .load(BPF_B, layout.hop_limit)
-        .require_equal(hop_limit)
         .load(BPF_B, layout.header_bytes + tcp::FLAGS)
-        .jump(BPF_JSET, tcp::SYN, Accept, Reject)
+        .jump(BPF_JEQ, tcp::RST, NEXT, Skip(2))
+        .load(BPF_W, layout.header_bytes + tcp::SEQUENCE)
+        .jump(BPF_JEQ, 0_u8, Accept, Reject)
+        .jump(BPF_JSET, tcp::SYN, NEXT, Reject)
+        .load(BPF_H, layout.header_bytes + tcp::DESTINATION_PORT)
+        .jump(BPF_JEQ, 0_u8, Accept, NEXT)
+        // Linux puts this option first.
+        .load(BPF_W, layout.header_bytes + tcp::OPTIONS)
+        .require_equal(u32::from(tcp::MSS_PREFIX) << 16 | u32::from(mss))
         .assemble()
 }
 

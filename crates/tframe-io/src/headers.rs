@@ -42,6 +42,8 @@ pub(crate) mod tcp {
     pub(crate) const TAG_PRESENT: u8 = 0x80;
     pub(crate) const TAG_SLOT: u8 = 0x7c;
 
+    /// The kind and the length of the MSS option.
+    pub(crate) const MSS_PREFIX: u16 = 0x0204;
     /// NOP, NOP, timestamp kind and length: how Linux starts the options after the handshake.
     pub(crate) const TIMESTAMP_PREFIX: u32 = 0x0101_080a;
     /// A framed segment has no NOPs before its timestamps.

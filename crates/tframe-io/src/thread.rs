@@ -32,17 +32,22 @@ pub fn list_allowed_cpus() -> Result<Vec<usize>, Error> {
         .collect())
 }
 
-static CONFINES_HELPERS: AtomicBool = AtomicBool::new(false);
+static EXPECTS_DROP: AtomicBool = AtomicBool::new(false);
 
-/// Makes the threads that devices start from now on drop their capabilities. By default they keep
-/// them, because glibc aborts if `setuid` fails on only some threads.
-pub fn confine_helper_threads() {
-    CONFINES_HELPERS.store(true, Ordering::Relaxed);
+/// Announces [`drop_capabilities`] to the devices that are opened from now on. They then open all the
+/// sockets that they may need, and their threads drop their capabilities. By default those keep them,
+/// because glibc aborts if `setuid` fails on only some threads.
+pub fn announce_capability_drop() {
+    EXPECTS_DROP.store(true, Ordering::Relaxed);
+}
+
+pub(crate) fn is_capability_drop_announced() -> bool {
+    EXPECTS_DROP.load(Ordering::Relaxed)
 }
 
 /// Called by a thread that needs no capability.
 pub(crate) fn apply_confinement() {
-    if CONFINES_HELPERS.load(Ordering::Relaxed) {
+    if is_capability_drop_announced() {
         let _ = drop_capabilities();
     }
 }

@@ -11,7 +11,8 @@ pub(crate) const MAX_SHORT_PACKET_BYTES: usize = SHORT_MESSAGE_BYTES + 256;
 pub struct Limits {
     /// Largest message sent or received.
     pub max_message_bytes: usize,
-    /// Short messages and calls without an outcome, to one peer.
+    /// Short messages and calls without an outcome, to one peer. The default holds a stall of
+    /// 200 ms at 160,000 calls a second.
     pub short_messages_per_peer: usize,
     /// Short messages and calls without an outcome, in total.
     pub short_messages: usize,
@@ -42,8 +43,8 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             max_message_bytes: 4 << 20,
-            short_messages_per_peer: 8192,
-            short_messages: 65_536,
+            short_messages_per_peer: 32_768,
+            short_messages: 262_144,
             long_bytes_per_peer: 128 << 20,
             long_bytes: 512 << 20,
             receive_short_messages: 65_536,

@@ -34,6 +34,12 @@ define_counters! {
     messages_accepted,
     /// Sends refused with a backpressure error.
     messages_refused,
+    /// Sends that an engine refused because they would have waited too long for their peer.
+    refused_queue_delay,
+    /// Sends that an engine refused at short_messages_per_peer or short_messages.
+    refused_short_limit,
+    /// Sends that an engine refused at long_bytes_per_peer or long_bytes.
+    refused_long_limit,
     /// Sent messages confirmed by a receipt.
     messages_confirmed,
     /// Messages handed to the application.

@@ -331,7 +331,7 @@ fn attach_to_host(
     let address = check_arguments(address, config)?;
     check_name(config)?;
     if config.drop_capabilities {
-        tframe_io::confine_helper_threads();
+        tframe_io::announce_capability_drop();
     }
     if config.device == DeviceChoice::Dpdk {
         tframe_io::exception::activate_address(address.ip())?;

@@ -86,8 +86,9 @@ pub struct Disruption {
     pub hosts: u8,
     pub ends_sessions: bool,
     /// Whether only some 4-tuples were affected. That can fail a dial, but excuses no stall.
-    #[serde(default)]
     pub is_partial: bool,
+    /// Whether some packets passed and others did not, which lowers the capacity.
+    pub is_impairment: bool,
 }
 
 #[derive(Clone)]
@@ -530,6 +531,7 @@ impl History {
                         hosts,
                         ends_sessions,
                         is_partial: false,
+                        is_impairment: false,
                     }),
                 );
         }

@@ -93,6 +93,11 @@ fn get_route(message: &Message) -> (usize, u8, bool) {
 }
 
 impl Liveness<'_> {
+    fn get_successes(&self, message: &Message) -> &[(u64, u64)] {
+        let times = self.success_times.get(&get_route(message));
+        times.map_or(&[], Vec::as_slice)
+    }
+
     /// Lists the disruptions of the exchange's two hosts that overlap the interval from `start` to `end`.
     fn list_disruptions(
         &self,
@@ -147,10 +152,7 @@ impl Liveness<'_> {
                 !history.has_daemon_outage(message, cancel_ns),
             );
         }
-        if end_ns > first_read_ns + STALL_NS
-            && !history.expectations.is_overloaded
-            && !self.has_wrong_address(message)
-        {
+        if end_ns > first_read_ns + STALL_NS && !self.has_wrong_address(message) {
             rules.forbid(
                 "stalled_without_fault",
                 self.get_longest_stall(exchange, message, first_read_ns) > STALL_NS,
@@ -159,6 +161,7 @@ impl Liveness<'_> {
     }
 
     /// Returns the longest wait for the outcome that neither a disruption nor the receiving application explains.
+    /// In an overload, any success on the exchange's route ends a wait.
     fn get_longest_stall(&self, exchange: &Exchange, message: &Message, start: u64) -> u64 {
         let end = self.history.get_end_ns(message);
         let application_delay = message.dequeue.and_then(|dequeue| {
@@ -174,11 +177,18 @@ impl Liveness<'_> {
             };
             Some((dequeue.time_ns, response_ns.unwrap_or(receiver.end_ns)))
         });
+        let successes = match self.history.expectations.is_overloaded {
+            true => self.get_successes(&exchange.request),
+            false => &[],
+        };
+        let [first, last] =
+            [start, end].map(|time| successes.partition_point(|each| each.0 < time));
         let mut intervals: Vec<_> = self
             .list_disruptions(exchange, start, end)
             .filter(|each| !each.is_partial)
             .map(|each| (each.start, each.end))
             .chain(application_delay)
+            .chain(successes[first..last].iter().map(|each| (each.0, each.0)))
             .collect();
         intervals.sort_unstable();
         let (mut cursor, mut longest_ns) = (start, 0);
@@ -211,10 +221,7 @@ impl Liveness<'_> {
         let evidence_ns = if message.send.value.role == Role::Reply {
             send_ns
         } else {
-            let times = self
-                .success_times
-                .get(&get_route(message))
-                .map_or(&[][..], Vec::as_slice);
+            let times = self.get_successes(message);
             let earlier_times =
                 &times[..times.partition_point(|each| each.0 + 20 * MILLISECOND < send_ns)];
             earlier_times.last().map_or(0, |each| each.1)
@@ -225,6 +232,31 @@ impl Liveness<'_> {
             self.history.get_end_ns(message),
         )
         .any(|each| each.ends_sessions)
+    }
+
+    /// Returns whether the request's path had too little capacity in the preceding second, or in that before a
+    /// recent outage, through which refusals continue. An outage alone leaves a backlog, and no overload.
+    fn follows_impairment(&self, exchange: &Exchange) -> bool {
+        let send_ns = exchange.request.send.time_ns;
+        let list_since = |start: u64| self.list_disruptions(exchange, start - RECOVERY_NS, send_ns);
+        list_since(send_ns)
+            .filter(|recent| !recent.ends_sessions)
+            .any(|recent| list_since(recent.start).any(|each| each.is_impairment))
+    }
+
+    /// Returns whether an undelivered message's dial to the load balancer may have reached a closed port.
+    fn may_reach_closed_backend(&self, message: &Message) -> bool {
+        let (history, end_ns) = (self.history, self.history.get_end_ns(message));
+        let is_open = |host, suffix| {
+            history.processes.iter().any(|process| {
+                (process.host, process.suffix) == (host, suffix)
+                    && (process.spawn_ns..process.end_ns).contains(&end_ns)
+            })
+        };
+        message.send.value.host == VIRTUAL_HOST
+            && message.get_delivery() == Some(Delivery::No)
+            && (history.backends.iter())
+                .any(|(host, suffix, times)| times.contains(&end_ns) && !is_open(*host, *suffix))
     }
 
     fn has_wrong_address(&self, message: &Message) -> bool {
@@ -270,23 +302,18 @@ impl Liveness<'_> {
             .next()
             .is_some();
         let is_explained = match reason {
-            // An engine's refusal in overload reaches its sender as an outcome. Only a disruption of all
-            // paths that began before the send can have caused that overload.
             Reason::Backpressure => {
                 let is_refusable = send.value.role != Role::Reply
                     && !send.value.waits_for_capacity
                     && message.get_delivery() == Some(Delivery::No);
-                let has_backlog = self
-                    .list_disruptions(exchange, send.time_ns - RECOVERY_NS, send.time_ns)
-                    .any(|each| !each.is_partial);
-                // All peers share the sender's budget.
-                let has_full_budget = (history.disruptions.iter())
-                    .any(|each| each.start < end_ns && each.end + RECOVERY_NS > send.time_ns);
                 let is_overloaded = history.expectations.is_overloaded
                     && send.time_ns < history.last_fault_ns + OVERLOAD_NS;
-                is_refusal && has_full_budget || is_overloaded || is_refusable && has_backlog
+                is_overloaded || is_refusable && self.follows_impairment(exchange)
             }
-            Reason::Unreachable => send.value.is_fail_fast && follows_disruption,
+            Reason::Unreachable => {
+                send.value.is_fail_fast && follows_disruption
+                    || self.may_reach_closed_backend(message)
+            }
             Reason::ReplyFailed => request.abandon_ns.is_some(),
             // `check_safety` covers it.
             Reason::Superseded => true,
@@ -296,17 +323,7 @@ impl Liveness<'_> {
             || has_expired && follows_disruption
             || self.has_wrong_address(message)
             || self.follows_restart(exchange, message);
-        let hosts =
-            1 << request.send.value.host | 1 << history.processes[request.send.process].host;
-        let may_be_cut_off_backend = reason == Reason::PeerRestarted
-            && !history.backends.is_empty()
-            && hosts & BALANCER_HOSTS != 0
-            && follows_disruption;
-        let rule = match may_be_cut_off_backend {
-            true => "known issue: cut-off-backend-reported-restarted",
-            false => "unjustified_failure",
-        };
-        rules.forbid(rule, !is_explained);
+        rules.forbid("unjustified_failure", !is_explained);
         rules.forbid(
             "when_ready_refused",
             send.value.waits_for_capacity && is_refusal && reason == Reason::Backpressure,

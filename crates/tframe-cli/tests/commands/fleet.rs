@@ -137,16 +137,18 @@ fn runs_lanmark_in_alternating_rounds() {
     assert_eq!(report["restarts"], 0);
 }
 
-/// Version 0.1.0 wrote the record files, in a run with one restart, and merged them to `report.json`.
+/// Each release wrote its record files, in a run with a restart, and merged them to `report.json`.
 #[test]
-fn merges_the_records_of_version_0_1_0() {
-    let directory = "tests/commands/fleet_records_0.1.0";
-    let report: Value =
-        serde_json::from_str(&run_command(&format!("fleet merge --json {directory}"), 0).0)
-            .unwrap();
-    let expected: Value =
-        serde_json::from_str(include_str!("fleet_records_0.1.0/report.json")).unwrap();
-    assert_eq!(report, expected);
+fn merges_the_records_of_earlier_releases() {
+    for release in ["0.1.0", "3d62bdc", "f4fef28"] {
+        let directory = format!("tests/commands/fleet_records_{release}");
+        let [report, expected] = [
+            run_command(&format!("fleet merge --json {directory}"), 0).0,
+            std::fs::read_to_string(format!("{directory}/report.json")).unwrap(),
+        ]
+        .map(|text| serde_json::from_str::<Value>(&text).unwrap());
+        assert_eq!(report, expected, "release = {release}");
+    }
 }
 
 #[test]

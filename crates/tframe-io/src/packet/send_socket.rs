@@ -5,9 +5,12 @@
 //! bytes that leave promptly. The others are bounded by their flows' windows and their queueing discipline.
 //!
 //! In a user namespace, `net.core.wmem_max` limits a buffer. Further sockets then make up the size.
+//! They are opened on demand, or taken from [`SpareSockets`].
 
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::net::UnixDatagram;
+use std::sync::{Arc, Mutex};
 
 use socket2::{Domain, Socket};
 use tframe_proto::Nanos;
@@ -53,19 +56,65 @@ pub(super) struct SendSocket {
     /// The socket that took the last batch.
     current_index: usize,
     max_socket_count: usize,
+    spare_sockets: Arc<SpareSockets>,
     priority: u32,
     limit: QueueLimit,
     /// What may be sent before the queued bytes are read again.
     credit_bytes: usize,
 }
 
-fn open_socket(priority: u32) -> Result<Socket, Error> {
+fn open_socket() -> Result<Socket, Error> {
     let socket = sys::open_raw_socket(Domain::PACKET, 0)?;
     sys::set_option(&socket, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)
-        .and_then(|()| sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_PRIORITY, priority))
         .and_then(|()| sys::set_send_buffer(&socket, BUFFER_BYTES))
         .context("set up a sending packet socket")?;
     Ok(socket)
+}
+
+fn set_priority(socket: &Socket, priority: u32) -> io::Result<()> {
+    sys::set_option(socket, libc::SOL_SOCKET, libc::SO_PRIORITY, priority)
+}
+
+/// Returns how many sockets like `socket` make up `BUFFER_BYTES`.
+fn compute_socket_count(socket: &Socket) -> Result<usize, Error> {
+    let buffer_bytes = (socket.send_buffer_size()).context("read the size of a send buffer")?;
+    Ok(BUFFER_BYTES.div_ceil(buffer_bytes).min(MAX_SOCKETS))
+}
+
+/// The sockets that a group's devices share out after the process has lost `CAP_NET_RAW`.
+#[derive(Default)]
+pub(super) struct SpareSockets(Mutex<Vec<Socket>>);
+
+impl SpareSockets {
+    /// Opens none unless the process will drop its capabilities, and the size of a buffer is limited.
+    pub(super) fn open() -> Result<Self, Error> {
+        if !crate::thread::is_capability_drop_announced() {
+            return Ok(Self::default());
+        }
+        // Unlike that of a packet socket, closing this one waits for no grace period.
+        let sample = UnixDatagram::unbound().context("open a socket")?;
+        let sample = Socket::from(OwnedFd::from(sample));
+        sys::set_send_buffer(&sample, BUFFER_BYTES).context("set the size of a send buffer")?;
+        // At the limit of descriptors, the devices' own sockets report the error.
+        let sockets = (1..compute_socket_count(&sample)?).map_while(|_| open_socket().ok());
+        Ok(Self(Mutex::new(sockets.collect())))
+    }
+
+    fn take_socket(&self) -> Option<Socket> {
+        self.0.lock().ok()?.pop()
+    }
+}
+
+impl Drop for SpareSockets {
+    /// Each socket waits for a grace period of the kernel, which concurrent threads share.
+    fn drop(&mut self) {
+        std::thread::scope(|scope| {
+            while let Some(socket) = self.take_socket() {
+                // After a failure, this thread closes the socket.
+                _ = std::thread::Builder::new().spawn_scoped(scope, || drop(socket));
+            }
+        });
+    }
 }
 
 fn read_queued_bytes(socket: &Socket) -> io::Result<usize> {
@@ -78,15 +127,14 @@ fn read_queued_bytes(socket: &Socket) -> io::Result<usize> {
 }
 
 impl SendSocket {
-    pub(super) fn open(priority: u32) -> Result<Self, Error> {
-        let socket = open_socket(priority)?;
-        let buffer_bytes = socket
-            .send_buffer_size()
-            .context("read the size of a send buffer")?;
+    pub(super) fn open(priority: u32, spare_sockets: Arc<SpareSockets>) -> Result<Self, Error> {
+        let socket = open_socket()?;
+        set_priority(&socket, priority).context("set the priority of a packet socket")?;
         Ok(Self {
+            max_socket_count: compute_socket_count(&socket)?,
             sockets: vec![socket],
             current_index: 0,
-            max_socket_count: BUFFER_BYTES.div_ceil(buffer_bytes).min(MAX_SOCKETS),
+            spare_sockets,
             priority,
             limit: QueueLimit::default(),
             credit_bytes: 0,
@@ -130,15 +178,16 @@ impl SendSocket {
         // A daemon's worker is not in the network namespace of each of its devices.
         let open = || {
             crate::enter_namespace(&self.sockets[0]).ok()?;
-            open_socket(self.priority).ok()
+            open_socket().ok()
         };
-        let Some(socket) = std::thread::scope(|scope| {
-            std::thread::Builder::new()
-                .spawn_scoped(scope, open)
-                .ok()?
-                .join()
-                .ok()?
-        }) else {
+        let socket = self.spare_sockets.take_socket().or_else(|| {
+            std::thread::scope(|scope| {
+                let thread = std::thread::Builder::new().spawn_scoped(scope, open);
+                thread.ok()?.join().ok()?
+            })
+        });
+        let Some(socket) = socket.filter(|socket| set_priority(socket, self.priority).is_ok())
+        else {
             self.max_socket_count = self.sockets.len();
             return None;
         };

@@ -3,11 +3,12 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tframe_proto::Class;
 
-use super::send_socket::{PACKET_OVERHEAD_BYTES, SendSocket};
+use super::send_socket::{PACKET_OVERHEAD_BYTES, SendSocket, SpareSockets};
 use crate::error::Error;
 use crate::headers::{IpLayout, VirtioHeader};
 use crate::route::NextHop;
@@ -46,10 +47,10 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub(super) fn open() -> Result<Self, Error> {
+    pub(super) fn open(spare_sockets: &Arc<SpareSockets>) -> Result<Self, Error> {
         Ok(Self {
-            socket: SendSocket::open(0)?,
-            priority_socket: SendSocket::open(SHORT_PRIORITY)?,
+            socket: SendSocket::open(0, spare_sockets.clone())?,
+            priority_socket: SendSocket::open(SHORT_PRIORITY, spare_sockets.clone())?,
             buffer: Vec::new(),
             queue: Vec::new(),
             queued_bytes: 0,

@@ -10,6 +10,7 @@ use ipnet::IpNet;
 use super::backlog::Backlog;
 use super::group_filter::GroupFilter;
 use super::receiver::{self, Receiver};
+use super::send_socket::SpareSockets;
 use super::sender::Sender;
 use super::{Attachments, PacketDevice};
 use crate::bpf::Hook;
@@ -62,6 +63,8 @@ pub(crate) fn open_group(
         attachments: Attachments::default(),
         features: vec!["AF_PACKET".into()],
     };
+    // Their descriptors precede the receivers', so a killed process releases them after its ports.
+    let spare_sockets = Arc::new(SpareSockets::open()?);
     let receivers = setup.open_receivers(engine_count)?;
     let has_bypass = setup.bypass_stack();
     let xdp_paths = setup.open_xdp_paths(choice, engine_count)?;
@@ -89,7 +92,7 @@ pub(crate) fn open_group(
                 receiver,
                 backlog: Backlog::default(),
                 counters: Default::default(),
-                sender: Sender::open()?,
+                sender: Sender::open(&spare_sockets)?,
                 xdp,
                 routes,
                 attachments: attachments.clone(),

@@ -17,20 +17,28 @@ impl Ports {
         let local = (stream.local_addr().ok()).filter(|local| {
             local.ip() == self.address.ip() && stream::is_connecting(&stream, remote)
         });
-        let resets = local.map_or([None, None], |local| {
-            let (sequence, second_reset) = match &self.sequence_reader {
-                Some(reader) => reader.take_sequence(&stream, remote),
-                None if stream.is_shared() => None,
-                None => stream::read_send_sequence(&stream).ok().zip(Some(None)),
-            }
-            // Linux conntrack also accepts 0 in this state, but other firewalls check the window.
-            .unwrap_or_default();
-            let reset = stream::build_reset(local, remote, sequence, DEFAULT_HOP_LIMIT, &[]);
-            [Some(reset), second_reset]
-        });
         if let Some(routes) = &self.policy_routes {
             routes.record_user(&stream);
         }
+        let resets = local.map(|local| {
+            let send_packet = |packet: &[u8]| self.send_raw_packet(packet);
+            (self.sequence_reader.as_ref())
+                .and_then(|reader| reader.build_resets(&stream, (local, remote), send_packet))
+                .unwrap_or_else(|| {
+                    // Linux conntrack also accepts 0 in this state, but other firewalls check the window.
+                    let sequence = match self.sequence_reader.is_some() || stream.is_shared() {
+                        true => 0,
+                        false => stream::read_send_sequence(&stream).unwrap_or(0),
+                    };
+                    vec![stream::build_reset(
+                        local,
+                        remote,
+                        sequence,
+                        DEFAULT_HOP_LIMIT,
+                        &[],
+                    )]
+                })
+        });
         stream::close_stream(stream, CloseMode::Reset);
         for reset in resets.into_iter().flatten() {
             self.send_raw_packet(&reset);

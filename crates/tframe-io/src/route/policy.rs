@@ -9,14 +9,16 @@ use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::io::{self, PipeReader, PipeWriter};
 use std::net::{IpAddr, SocketAddr, TcpStream};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use ipnet::IpNet;
 use rustc_hash::FxBuildHasher;
-use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, epoll, eventfd, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tframe_proto::{FlowOrigin, TcpParameters};
 
+use super::changes::{ChangeKind, RouteChanges, UNKNOWN_CHANGE};
 use super::query::{Route, RouteQuery, SocketOwner};
 use super::rules::{Labels, Rules, dump_route_tos_values};
 use super::{Destination, RETRY_INTERVAL};
@@ -38,19 +40,12 @@ struct Shared {
     rule_notifications: netlink_sys::Socket,
     /// Of the IPv4 routes with a `tos`, which count as rules.
     tos_notifications: netlink_sys::Socket,
-    /// It has no group while no rule has a condition and no flow is translated.
-    route_notifications: netlink_sys::Socket,
+    /// It follows no route while no rule has a condition and no flow is translated.
+    changes: RouteChanges,
     /// See `follow_all_routes`.
     has_translated_flows: AtomicBool,
-    /// Set from before the thread reads notifications until `generation` reflects them.
+    /// Set from before the thread reads notifications of rules until the generation reflects them.
     is_updating: AtomicBool,
-    generation: AtomicU64,
-    /// The last generation whose change was made while the process was stopped.
-    pause_generation: AtomicU64,
-    /// Has the descriptors of `list_watched`.
-    epoll: OwnedFd,
-    /// Written after each increase of `generation`, and never read.
-    change_event: OwnedFd,
 }
 
 /// The routing rules that apply to one endpoint. The descriptor has an edge-triggered event after each
@@ -75,27 +70,6 @@ impl Shared {
             || netlink::is_readable(&self.tos_notifications)
     }
 
-    fn list_watched<'a>(&'a self, stop_reader: &'a PipeReader) -> [BorrowedFd<'a>; 4] {
-        [
-            stop_reader.as_fd(),
-            self.rule_notifications.as_fd(),
-            self.tos_notifications.as_fd(),
-            self.route_notifications.as_fd(),
-        ]
-    }
-
-    /// Waits for an event of `watched`. Returns whether it occurred while the process was stopped or
-    /// frozen, which interrupts `epoll_wait`, unlike `poll`.
-    fn wait_for_event(&self, watched: &mut [PollFd<'_>], timeout: Option<Timespec>) -> bool {
-        loop {
-            let mut events = [std::mem::MaybeUninit::uninit()];
-            let was_stopped = epoll::wait(&self.epoll, &mut events, timeout.as_ref()).is_err();
-            if poll(watched, Some(&Timespec::default())) != Ok(0) || !was_stopped {
-                return was_stopped;
-            }
-        }
-    }
-
     /// Runs until `stop_reader` hangs up.
     fn follow_changes(
         &self,
@@ -104,48 +78,53 @@ impl Shared {
         tos_values: BTreeSet<u8>,
     ) {
         crate::thread::apply_confinement();
-        let route_group = match self.address {
-            SocketAddr::V4(_) => libc::RTNLGRP_IPV4_ROUTE,
-            SocketAddr::V6(_) => libc::RTNLGRP_IPV6_ROUTE,
-        };
-        let (route_notifications, mut is_dump_due) = (&self.route_notifications, false);
-        let (mut tos_values, mut was_stopped) = (Some(tos_values), false);
+        let (mut tos_values, mut is_dump_due) = (Some(tos_values), false);
+        // The changes that the generation does not reflect yet.
+        let mut unlogged_changes = Some(vec![UNKNOWN_CHANGE]);
         loop {
-            // Without conditions, the device's own resolver follows every route that matters.
-            let has_conditions = (self.lock_state().rules.as_ref())
-                .is_none_or(Rules::has_conditions)
-                || self.has_translated_flows.load(Ordering::Relaxed);
-            for group in [route_group, libc::RTNLGRP_LINK, libc::RTNLGRP_NEXTHOP] {
-                // These groups exist, and need no capability.
-                _ = match has_conditions {
-                    true => route_notifications.add_membership(group),
-                    false => route_notifications.drop_membership(group),
-                };
-            }
-            if has_conditions {
-                let generation = self.generation.fetch_add(1, Ordering::Release) + 1;
-                if was_stopped {
-                    self.pause_generation.store(generation, Ordering::Relaxed);
+            if let Some(changes) = unlogged_changes.take() {
+                // Without conditions, the device's own resolver follows every route that matters.
+                let has_conditions = (self.lock_state().rules.as_ref())
+                    .is_none_or(Rules::has_conditions)
+                    || self.has_translated_flows.load(Ordering::Relaxed);
+                if self.changes.set_subscription(has_conditions) || has_conditions {
+                    self.changes.record_changes(changes);
                 }
-                // The counter cannot reach its maximum.
-                _ = rustix::io::write(&self.change_event, &1_u64.to_ne_bytes());
+                self.is_updating.store(false, Ordering::SeqCst);
             }
-            self.is_updating.store(false, Ordering::SeqCst);
-            let mut watched = self
-                .list_watched(stop_reader)
-                .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
-            let timeout = RETRY_INTERVAL.try_into().ok().filter(|_| is_dump_due);
-            was_stopped = self.wait_for_event(&mut watched, timeout);
-            if !watched[0].revents().is_empty() && rustix::io::read(stop_reader, &mut [0]) == Ok(0)
-            {
-                return;
+            let mut watched = [
+                stop_reader.as_fd(),
+                self.rule_notifications.as_fd(),
+                self.tos_notifications.as_fd(),
+                self.changes.notifications.as_fd(),
+            ]
+            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+            let timeout = Timespec::try_from(RETRY_INTERVAL)
+                .ok()
+                .filter(|_| is_dump_due);
+            // After EINTR no descriptor has an event.
+            _ = poll(&mut watched, timeout.as_ref());
+            let [is_woken, has_new_rules, has_new_tos_routes, _] =
+                watched.map(|entry| !entry.revents().is_empty());
+            if is_woken {
+                if rustix::io::read(stop_reader, &mut [0]) == Ok(0) {
+                    return;
+                }
+                unlogged_changes = Some(vec![UNKNOWN_CHANGE]);
             }
-            self.is_updating.store(true, Ordering::SeqCst);
-            discard_notifications(route_notifications);
-            tos_values.take_if(|_| !watched[2].revents().is_empty());
-            if is_dump_due || tos_values.is_none() || !watched[1].revents().is_empty() {
+            self.changes.read_batch(false);
+            tos_values.take_if(|_| has_new_tos_routes);
+            if is_dump_due || tos_values.is_none() || has_new_rules {
+                self.is_updating.store(true, Ordering::SeqCst);
                 self.lock_state().rules = None;
-                discard_notifications(&self.rule_notifications);
+                let (changes, is_drained) = self.changes.read_changes(&self.rule_notifications);
+                let unlogged_changes = unlogged_changes.get_or_insert_default();
+                unlogged_changes.extend(changes);
+                if !is_drained || is_dump_due || tos_values.is_none() {
+                    discard_notifications(&self.rule_notifications);
+                    // The discarded rules may deny any flow.
+                    unlogged_changes.push((ChangeKind::Policy, None));
+                }
                 let ip = self.address.ip();
                 tos_values = tos_values.or_else(|| {
                     discard_notifications(&self.tos_notifications);
@@ -184,22 +163,10 @@ impl PolicyRoutes {
             rule_notifications,
             tos_notifications,
             has_translated_flows: AtomicBool::new(false),
-            route_notifications: netlink::open_notifications(&[])?,
+            changes: RouteChanges::open(address.ip())?,
             is_updating: AtomicBool::new(false),
-            generation: AtomicU64::new(0),
-            pause_generation: AtomicU64::new(0),
-            epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
-            change_event: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
         });
         let ((stop_reader, stop_writer), owner) = (io::pipe()?, SocketOwner::read_current()?);
-        for descriptor in shared.list_watched(&stop_reader) {
-            epoll::add(
-                &shared.epoll,
-                descriptor,
-                epoll::EventData::new_u64(0),
-                epoll::EventFlags::IN,
-            )?;
-        }
         let thread_state = shared.clone();
         let thread = std::thread::Builder::new().name("tframe-rules".into());
         thread
@@ -250,19 +217,23 @@ impl PolicyRoutes {
     /// Returns a number that increases whenever [`may_divert_flow`](Self::may_divert_flow) may have
     /// become true for a flow.
     pub fn get_generation(&self) -> u64 {
-        self.shared.generation.load(Ordering::Acquire)
+        self.shared.changes.get_generation()
     }
 
-    /// Returns the last generation whose change was made while the process was stopped.
-    pub fn get_pause_generation(&self) -> u64 {
-        self.shared.pause_generation.load(Ordering::Relaxed)
+    /// Like [`get_generation`](Self::get_generation), after reading the notifications of routes and links.
+    pub fn read_generation(&self) -> u64 {
+        self.shared.changes.read_generation()
     }
 
-    /// Returns whether [`get_generation`](Self::get_generation) reflects every change so far.
-    pub fn is_current(&self) -> bool {
-        !self.shared.has_unread_rules()
-            && !netlink::is_readable(&self.shared.route_notifications)
-            && !self.shared.is_updating.load(Ordering::SeqCst)
+    /// Returns the subnets of the peers that the changes after `generation` affect, or `None` for all peers.
+    /// Unless `is_exhaustive`, it omits links, next hops, the main table and lost notifications.
+    pub fn list_changed_subnets(&self, generation: u64, is_exhaustive: bool) -> Option<Vec<IpNet>> {
+        self.shared.changes.list_subnets(generation, is_exhaustive)
+    }
+
+    /// Returns whether [`get_generation`](Self::get_generation) reflects every change of a rule so far.
+    pub fn has_current_rules(&self) -> bool {
+        !self.shared.has_unread_rules() && !self.shared.is_updating.load(Ordering::SeqCst)
     }
 
     /// Returns `None` if the rules have changed and the thread has not read them yet.
@@ -345,15 +316,18 @@ impl PolicyRoutes {
     }
 
     /// Returns whether a connection like the one that a flow continues may now take another route, or
-    /// be denied. During a change of the rules the result is false, and a new generation follows.
-    pub fn may_divert_flow(&self, local_port: u16, remote: SocketAddr, origin: FlowOrigin) -> bool {
+    /// be denied. During a change of the rules the result is `None`, and a new generation follows.
+    pub fn may_divert_flow(
+        &self,
+        local_port: u16,
+        remote: SocketAddr,
+        origin: FlowOrigin,
+    ) -> Option<bool> {
         let query = self.build_query(local_port, remote);
         self.apply_rules(|netlink, rules| {
             // If the flow has no route either, the link may be down, which a connection outlives.
             let is_denied = |socket_remote| {
-                self.build_query(local_port, socket_remote)
-                    .find_route(netlink)
-                    .is_none()
+                (self.watch_route(netlink, self.build_query(local_port, socket_remote))).is_none()
                     && query.find_route(netlink).is_some()
             };
             (origin.is_translated
@@ -361,7 +335,16 @@ impl PolicyRoutes {
                     || origin.socket_remote.is_some_and(is_denied)))
                 || (self.compare_routes(netlink, rules, query, origin.user_id))
                     .is_none_or(|digest| ![0, origin.denial_digest].contains(&digest))
-        }) == Some(true)
+        })
+    }
+
+    /// Returns the route of `query`. Later changes of its link are logged.
+    fn watch_route(&self, netlink: &Netlink, query: RouteQuery) -> Option<Route> {
+        let route = query.find_route(netlink)?;
+        if let Some(index) = route.get_interface() {
+            self.shared.changes.watch_interface(index);
+        }
+        Some(route)
     }
 
     /// Compares the route of a flow's `query` with those that a connection of `user_id` can take.
@@ -378,7 +361,7 @@ impl PolicyRoutes {
             return Some(0);
         }
         rules.classes.first()?;
-        let flow_route = query.find_route(netlink);
+        let flow_route = self.watch_route(netlink, query);
         let mut denied_classes = Vec::new();
         for &labels in &rules.classes {
             let variant = RouteQuery {
@@ -414,6 +397,6 @@ impl PolicyRoutes {
 
 impl AsFd for PolicyRoutes {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.shared.change_event.as_fd()
+        self.shared.changes.change_event.as_fd()
     }
 }

@@ -4,11 +4,13 @@
 //! tasks that follow the schedule yield instead of sleeping.
 
 use std::cell::Cell;
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::ops::Deref;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::task::Poll;
 use std::thread;
 use std::time::Duration;
 
@@ -31,8 +33,8 @@ use crate::workload::{Application, Arrival, Role};
 
 /// An engine thread's name is this and its index.
 const ENGINE_THREAD_PREFIX: &str = "tframe-";
-/// Most tasks spawned between two yields. Tokio resumes a yielded task after at most 61 polls, and a call takes
-/// two. With more, a late schedule would overflow the worker's queue and displace the receiving tasks.
+/// Most tasks spawned between two yields. With more, a late schedule would overflow the worker's queue and
+/// displace the receiving tasks.
 const SPAWN_BATCH: usize = 16;
 
 thread_local! {
@@ -91,6 +93,20 @@ impl Service {
     }
 }
 
+/// Moves the calling task to the end of its worker's queue. With [`yield_now`], that worker would count as idle
+/// although the task has work, and steal the tasks of the other workers first.
+async fn requeue_task() {
+    let mut is_requeued = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut is_requeued, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
+}
+
 impl ServiceHandle {
     async fn follow_schedule(
         self,
@@ -98,12 +114,18 @@ impl ServiceHandle {
         mut stall: Option<(u64, Duration)>,
     ) {
         while schedule.get_next_time().is_some() {
+            let mut spawned_count = 0;
             if let Some(now_ns) = self.read_run_time() {
-                (std::iter::from_fn(|| schedule.pop_due(now_ns)).take(SPAWN_BATCH))
-                    .for_each(|arrival| _ = tokio::spawn(self.clone().send_message(arrival)));
+                for arrival in std::iter::from_fn(|| schedule.pop_due(now_ns)).take(SPAWN_BATCH) {
+                    tokio::spawn(self.clone().send_message(arrival));
+                    spawned_count += 1;
+                }
                 load::apply_stall(&mut stall, now_ns);
             }
-            yield_now().await;
+            match spawned_count {
+                0 => yield_now().await,
+                _ => requeue_task().await,
+            }
         }
         self.active_schedules.fetch_sub(1, Ordering::Relaxed);
     }
@@ -190,7 +212,7 @@ impl ServiceHandle {
                     .application
                     .verify_pending(VERIFY_BYTES)
                 {
-                    yield_now().await;
+                    requeue_task().await;
                 }
             });
         }

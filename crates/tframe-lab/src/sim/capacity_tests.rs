@@ -1,5 +1,6 @@
 //! Whole hosts near the capacity of their links or their firewall.
 
+use super::cost::Device;
 use super::{SimOptions, Simulation};
 use crate::report::RunOptions;
 
@@ -36,6 +37,30 @@ fn a_wrong_link_rate_costs_little_latency_and_throughput() {
             "stated_gbps {stated_gbps:?}: p99 {p99} µs against {expected_p99}, utilization {utilization} against {expected_utilization}"
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "journal/bugs/overstated-rate-raises-latency.md")]
+fn tenfold_stated_rate_costs_several_engines_little_latency() {
+    let run = RunOptions {
+        hosts: 8,
+        duration_ms: Some(60.0),
+        ..RunOptions::default()
+    };
+    let [expected_p99, p99] = [None, Some(250.0)].map(|stated_gbps| {
+        let options = SimOptions {
+            device: Device::Ring,
+            stated_gbps,
+            threads: Some(1),
+            ..SimOptions::default()
+        };
+        let report = Simulation::new(&run, &options).unwrap().run(&|_| {});
+        report.common.measurements.short_latency_us.p99
+    });
+    assert!(
+        p99 <= 1.3 * expected_p99,
+        "journal/bugs/overstated-rate-raises-latency.md: p99 is {p99} µs against {expected_p99}"
+    );
 }
 
 #[test]

@@ -20,6 +20,8 @@ mod queueing;
 mod runner;
 pub mod scenarios;
 mod simulation;
+#[cfg(test)]
+mod stall_tests;
 mod steering;
 mod summary;
 mod tcp;

@@ -43,7 +43,8 @@ impl Default for Traffic {
     }
 }
 
-/// It has no lock, so a process that stops during an update blocks no other.
+/// It has no lock, so a process that stops during an update blocks no other. An update writes only the
+/// first cache line, unless it ends a sample.
 #[derive(Debug, FromBytes)]
 #[repr(C, align(64))]
 pub struct Meter {
@@ -54,6 +55,9 @@ pub struct Meter {
     hosts: AtomicU64,
     max_gap_ns: AtomicU64,
     min_queue_delay_ns: AtomicU64,
+    /// When the direction will be idle: after all transmissions at the stated and at the measured rate,
+    /// or after all grants at their pace.
+    pub(super) idle_times: [AtomicU64; 2],
     /// The time, `wire_bytes` and `long_bytes` at its start.
     start_time: AtomicU64,
     start_bytes: AtomicU64,
@@ -64,6 +68,11 @@ pub struct Meter {
 impl Meter {
     pub fn get_wire_bytes(&self) -> u64 {
         self.wire_bytes.load(Relaxed)
+    }
+
+    /// Returns `get_wire_bytes` as of the last sample. Reading it takes no cache line from a writer.
+    pub fn get_sampled_bytes(&self) -> u64 {
+        self.start_bytes.load(Relaxed)
     }
 
     pub fn get_long_bytes(&self) -> u64 {

@@ -214,6 +214,11 @@ impl FallbackPolicy {
         false
     }
 
+    /// Withdraws the verdict on a flow whose verification has timed out.
+    pub fn handle_late_answer(&mut self) {
+        self.block_score = 0;
+    }
+
     /// Records that kernel TCP fails too, which explains the last flow's end.
     pub fn handle_tcp_failure(&mut self) {
         self.stream_stall_count = 0;

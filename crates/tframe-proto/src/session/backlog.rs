@@ -71,6 +71,16 @@ impl TransferTime {
         }
     }
 
+    /// Like `new`, for a message that would start behind `committed_bytes`. Only that order depends on the core's
+    /// rate, which is too low after light traffic to refuse a message that has the core to itself.
+    pub fn new_behind(link: &LinkState, committed_bytes: usize) -> Self {
+        let mut time = Self::new(link);
+        if let Some(rate) = link.get_core_rate().filter(|_| committed_bytes > 0) {
+            time.ns_per_byte = WIRE_BYTES_PER_BYTE / rate;
+        }
+        time
+    }
+
     pub fn compute_duration(&self, bytes: usize) -> Nanos {
         (bytes as f64 * self.ns_per_byte) as Nanos
     }

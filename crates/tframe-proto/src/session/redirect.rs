@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use super::outgoing::Submission;
 use super::state::Session;
+use crate::Nanos;
 use crate::collections::RecordStore;
 use crate::event::Delivery;
 use crate::wire::frame::Frame;
@@ -42,6 +43,17 @@ impl Session {
             }
         }
         self.take_messages(numbers, records)
+    }
+
+    /// Delays `Drained` for the result of `take_addressed_messages`, which returns once the peer proves the address.
+    pub fn await_redirected_messages(&mut self, now: Nanos, message_count: usize) {
+        self.drain.add_redirected_messages(now, message_count);
+    }
+
+    /// Returns whether the session has waited for `submission`, and so takes it from before the peer's drain.
+    #[inline]
+    pub fn take_redirected_message(&mut self, submission: &Submission) -> bool {
+        submission.is_rerouted && submission.is_for_address && self.drain.take_redirected_message()
     }
 }
 

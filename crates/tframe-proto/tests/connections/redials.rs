@@ -248,7 +248,6 @@ fn paused_backend_gives_peer_restarted_only_if_it_exits() {
 
 /// See `journal/bugs/cut-off-backend-reported-restarted.md`.
 #[test]
-#[should_panic(expected = "a live backend is reported as restarted")]
 fn outage_of_a_backend_fails_no_message() {
     let mut network = Network::default();
     let [client, backend, _] = start_balanced_client(&mut network);
@@ -263,6 +262,42 @@ fn outage_of_a_backend_fails_no_message() {
         "a live backend is reported as restarted"
     );
     assert_eq!(outcome, Ok(()));
+}
+
+#[test]
+fn message_for_a_backend_with_a_private_address_waits_until_the_load_balancer_selects_it() {
+    let mut network = Network::default();
+    let [client, backend, _] = start_balanced_client(&mut network);
+    network.silent_address = Some(get_address(2));
+    let tag = (network.start_send(client, Destination::Name("a"), 4 * SECOND)).unwrap();
+    network.run_for(3 * SECOND);
+    network.forwarded_address = Some((get_address(BALANCER_HOST), backend));
+    assert_eq!(network.wait_for_outcome(client, tag), Ok(()));
+}
+
+#[test]
+fn silent_backend_is_reported_as_restarted_after_a_reset_or_a_later_start() {
+    for has_reset in [true, false] {
+        let mut network = Network::default();
+        let [client, backend, mut other] = start_balanced_client(&mut network);
+        network.forwarded_address = Some((get_address(BALANCER_HOST), backend));
+        network.silent_address = Some(get_address(2));
+        network.run_for(SECOND);
+        network.processes[backend].is_running = false;
+        let tag = (network.start_send(client, Destination::Name("a"), 20 * SECOND)).unwrap();
+        network.run_for(MILLISECOND);
+        if has_reset {
+            network.kill_process(backend);
+        } else {
+            network.processes[backend].is_partitioned = true;
+            other = network.start_process("c", 4);
+        }
+        network.forwarded_address = Some((get_address(BALANCER_HOST), other));
+        let start = network.now;
+        let outcome = network.wait_for_outcome(client, tag);
+        assert_eq!(outcome, Err(FailureReason::PeerRestarted));
+        assert!(network.now < start + SECOND, "has_reset = {has_reset}");
+    }
 }
 
 #[test]
@@ -436,12 +471,25 @@ fn dialable_client_keeps_no_unused_path_after_a_full_table() {
 
 /// See `journal/bugs/firewall-reset-fails-send-to-absent-client.md`.
 #[test]
-#[should_panic(expected = "the refused dials count as an exit")]
 fn send_to_a_firewalled_client_outlasts_a_reset_stream() {
+    check_send_after_reset_stream(|network, _| network.run_for(SECOND));
+}
+
+#[test]
+fn send_to_a_firewalled_client_that_was_never_idle_outlasts_a_reset_stream() {
+    check_send_after_reset_stream(|network, client| {
+        for _ in 0..50 {
+            assert_eq!(network.send_to_host(client, 1), Ok(()));
+            network.run_for(20 * MILLISECOND);
+        }
+    });
+}
+
+fn check_send_after_reset_stream(run_client: impl FnOnce(&mut Network, usize)) {
     let mut network = Network::default();
     let server = network.start_process("server", 1);
     let client = start_client(&mut network, false);
-    network.run_for(SECOND);
+    run_client(&mut network, client);
     // The client resets its stream to the paused server, and pauses before its redial completes.
     network.processes[server].is_running = false;
     while network.processes[client]
@@ -468,7 +516,6 @@ fn send_to_a_firewalled_client_outlasts_a_reset_stream() {
 
 /// See `journal/bugs/nat-client-stops-redialling-backend.md`.
 #[test]
-#[should_panic(expected = "no redial after a partition of 3 s")]
 fn undialable_client_redials_its_backend_after_a_partition() {
     for partition_s in [0, 3] {
         let mut network = Network::default();

@@ -28,7 +28,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_TRANSIT_BYTES: usize = 4 << 20;
 /// Short data frames without a receipt. They have their own limit so that they never wait for long ones.
 const MAX_SHORT_TRANSIT_COUNT: usize = 1024;
-/// All frames without a receipt: half of the default `short_messages_per_peer`, which leaves room for calls.
+/// All frames without a receipt: far below the default `short_messages_per_peer`, which leaves room for calls.
 const MAX_TRANSIT_COUNT: usize = 4096;
 
 /// A peer and its incarnation.

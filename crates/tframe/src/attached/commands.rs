@@ -130,6 +130,7 @@ impl ClientQueues {
                 Command::SetForcedTcp(..)
                 | Command::ReconnectAll
                 | Command::BeginDrain
+                | Command::AnswerDrain
                 | Command::ShutDown { .. } => BATCH_COST,
                 _ => 1,
             };
@@ -140,7 +141,9 @@ impl ClientQueues {
                 }
                 (Content::Long(length), _) => self.long_commands.expect_payload(command, length),
                 // These must follow the earlier submissions.
-                (_, Command::ShutDown { .. } | Command::AwaitReply(..)) if has_waiting => {
+                (_, Command::ShutDown { .. } | Command::AnswerDrain | Command::AwaitReply(..))
+                    if has_waiting =>
+                {
                     self.long_commands.expect_payload(command, 0)
                 }
                 (_, Command::Cancel(target, tag)) if has_waiting => {

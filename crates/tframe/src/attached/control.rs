@@ -45,10 +45,10 @@ pub(super) enum DaemonMessage {
         local_port: Option<u16>,
         mss_limit: Option<u16>,
     },
-    /// The daemon exits by this time. The client shuts its engine down, and keeps new sends for the next.
-    Drain { deadline: Nanos },
+    /// The daemon exits soon. The client shuts its engine down, and keeps new sends for the next.
+    Drain,
     /// That drain may depend on those sends. The client submits them, and shuts its engine down again.
-    ReleaseSends { deadline: Nanos },
+    ReleaseSends,
 }
 
 /// What an attached client sends to the daemon.

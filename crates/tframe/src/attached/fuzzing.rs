@@ -90,6 +90,7 @@ fn build_command(step: &Step, now: u64, target: Target, header: Option<MessageHe
         (9, _) if tag == 0 => Command::ShutDown {
             deadline: now + (1 << 30),
         },
+        (9, _) if tag == 2 => Command::AnswerDrain,
         (9, _) if tag == 1 => Command::BeginDrain,
         (9, _) if tag < 64 => Command::ReconnectAll,
         (9, _) => Command::SetForcedTcp(Some(target), flag),

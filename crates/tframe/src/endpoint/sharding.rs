@@ -16,6 +16,9 @@ const CONTENTION_INTERVAL_NS: Nanos = 4_000_000;
 /// They are suspended if the engine gets fewer commands within the interval.
 const MIN_COMMAND_COUNT: usize = 400;
 const USAGE_INTERVAL_NS: Nanos = 100_000_000;
+/// The timeouts below count only one part in this many of the engine's busy time. A busy engine has no time for a
+/// thread's work, and each task that it wakes takes the lock of that thread's shard to another thread.
+const BUSY_TIME_DIVISOR: u64 = 8;
 /// A shard's thread has this long to read a completion, so that the task wakes on that thread.
 const READ_TIMEOUT_NS: Nanos = 16_000;
 /// It gets no such time after this long without a command.
@@ -26,7 +29,8 @@ const RETRY_INTERVAL_NS: Nanos = 4_000;
 /// The messages of a shard move to the primary channel after this long without a dequeue.
 const DEQUEUE_TIMEOUT_NS: Nanos = 400_000;
 
-/// The deadlines of one shard, which are `Nanos::MAX` while nothing is waiting.
+/// The deadlines of one shard, which are `Nanos::MAX` while nothing is waiting. Their clock is behind by
+/// [`Sharding::clock_lag_ns`].
 #[derive(Clone, Copy)]
 struct ShardTimers {
     /// The completions before `read_position` must have been read by `read_deadline`.
@@ -42,6 +46,8 @@ pub(super) struct Sharding {
     /// The engine's ends of the queues, while the runner does not have them.
     idle_ends: (Vec<Receiver<Command>>, Vec<ShardQueue>),
     timers: [ShardTimers; SHARD_COUNT],
+    /// The part of the engine's busy time that `timers` do not count.
+    clock_lag_ns: Nanos,
     interval_start: Nanos,
     /// Commands since `interval_start`.
     command_count: usize,
@@ -60,6 +66,7 @@ impl Sharding {
             channel,
             idle_ends: Default::default(),
             timers: [timers; SHARD_COUNT],
+            clock_lag_ns: 0,
             interval_start: 0,
             command_count: 0,
         }
@@ -68,7 +75,7 @@ impl Sharding {
     /// Returns when `serve_shards` or `update_phase` is due, for an engine that has shards in use.
     pub(super) fn get_deadline(&self) -> Nanos {
         (self.timers.iter())
-            .map(|timers| timers.dequeue_deadline)
+            .map(|timers| timers.dequeue_deadline.saturating_add(self.clock_lag_ns))
             .fold(self.interval_start + USAGE_INTERVAL_NS, Nanos::min)
     }
 
@@ -140,6 +147,9 @@ impl Sharding {
     /// Publishes the shards' completions, reads those that their threads have not, and moves the messages
     /// that their receivers have left.
     pub(super) fn serve_shards(&mut self, now: Nanos, runner: &mut Runner) {
+        let busy_ns = runner.poller.0.get_driver().get_busy_time();
+        self.clock_lag_ns = busy_ns - busy_ns / BUSY_TIME_DIVISOR;
+        let now = now - self.clock_lag_ns;
         let (channel, reporter) = (&self.channel, &mut runner.adapter.reporter);
         let receivers = &channel.get_notifications().receivers;
         let receiver_mask = match channel.has_open_shards() && channel.accepts_any_reply() {

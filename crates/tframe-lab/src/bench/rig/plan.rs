@@ -11,9 +11,9 @@ use crate::workload::{Arrival, Workload};
 /// Link rate for which the default gives host 0 one core.
 const GBPS_PER_HOST_CORE: f64 = 3.2;
 /// Link rate that one thread serves in one direction of the NIC.
-const GBPS_PER_NIC_THREAD: f64 = 6.25;
-/// Link rate whose peers leave a shard mostly idle.
-const GBPS_PER_SHARD: f64 = 1.25;
+const GBPS_PER_NIC_THREAD: f64 = 8.5;
+/// Link rate whose peers leave a shard half idle. More threads would slow host 0; see `journal/rig.md`.
+const GBPS_PER_SHARD: f64 = 2.1;
 /// At a low link rate, the handshakes and timers of this many peers do.
 const PEERS_PER_SHARD: usize = 200;
 /// With this many spare CPUs, one is left to sleeping threads, which would otherwise preempt a polling one.

@@ -250,9 +250,12 @@ impl<'a> Shard<'a> {
     }
 
     /// Returns whether there was work.
-    pub fn run_pass(&mut self, now_ns: u64) -> bool {
+    ///
+    /// Real peers do not wait for each other. After a stall, the scheduled messages are the oldest and have
+    /// the whole path before them, so they leave first. The replies are the newest, and leave last.
+    pub fn run_pass(&mut self, start_ns: u64) -> bool {
+        let now_ns = self.send_due_messages(start_ns);
         self.receive_packets(now_ns);
-        self.send_due_messages(now_ns);
         if now_ns >= self.next_control_ns {
             self.next_control_ns = now_ns + CONTROL_INTERVAL_NS;
             self.handle_kernel_events(now_ns);
@@ -261,7 +264,7 @@ impl<'a> Shard<'a> {
         if now_ns >= self.next_deadline {
             self.activate_due_peers(now_ns);
         }
-        let is_busy = !self.active.is_empty();
+        let is_busy = now_ns > start_ns || !self.active.is_empty();
         self.transmit_packets();
         self.load.application.verify_pending(VERIFY_BYTES) || is_busy
     }
@@ -300,11 +303,12 @@ impl<'a> Shard<'a> {
         }
     }
 
-    fn send_due_messages(&mut self, now_ns: u64) {
-        let Some(time_ns) = now_ns.checked_sub(self.shared.get_origin()) else {
-            return;
-        };
+    /// Transmits each peer's consecutive messages together. Returns the time afterwards.
+    fn send_due_messages(&mut self, mut now_ns: u64) -> u64 {
         for _ in 0..SEND_BATCH {
+            let Some(time_ns) = now_ns.checked_sub(self.shared.get_origin()) else {
+                break;
+            };
             let PeerLoad {
                 application,
                 arrivals,
@@ -314,8 +318,10 @@ impl<'a> Shard<'a> {
             } = &mut self.load;
             let Some((host, arrival)) = arrivals.next_if(|(_, arrival)| arrival.time_ns <= time_ns)
             else {
-                return;
+                break;
             };
+            let is_last =
+                (arrivals.peek()).is_none_or(|next| next.0 != host || next.1.time_ns > time_ns);
             let peer = activate_peer(
                 &mut self.peers,
                 &mut self.active,
@@ -340,7 +346,12 @@ impl<'a> Shard<'a> {
             if self.shared.is_measured(now_ns) {
                 self.lateness.record(time_ns - arrival.time_ns);
             }
+            if is_last {
+                self.transmit_packets();
+                now_ns = get_time();
+            }
         }
+        now_ns
     }
 
     fn handle_kernel_events(&mut self, now_ns: u64) {

@@ -14,8 +14,9 @@ use crate::emulator::EmulatorResult;
 use crate::report::{Distribution, MessageCounts};
 use crate::transport::TransportStats;
 
-/// Pause instructions after a pass without work, because host 0 may be on the other thread of this core.
-const IDLE_PAUSES: usize = 4;
+/// Pause instructions after a pass without work, about 0.5 µs. Host 0 may be on the other hardware thread of this
+/// core, and each poll takes a cache line that it writes. See `journal/rig.md`.
+const IDLE_PAUSES: usize = 24;
 
 /// A thread has one of these roles, unless CPUs are scarce.
 #[derive(Default)]

@@ -62,7 +62,7 @@ pub struct FaultOptions {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=4))]
     pub engines: Option<u8>,
     /// Require mutual TLS, update keys often, and check that no nonce is reused
-    #[arg(long, alias = "sealed")]
+    #[arg(long)]
     pub tls: bool,
     /// With --tls, add the fault `forgery` to every schedule
     #[arg(long, requires = "tls", conflicts_with = "traffic")]

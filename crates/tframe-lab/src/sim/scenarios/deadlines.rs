@@ -273,7 +273,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "journal/bugs/cpu-bound-receiver-loses-long-goodput.md")]
     fn long_messages_with_short_timeouts_keep_the_goodput_of_a_cpu_bound_receiver() {
         let [long_timeout_goodput, goodput] = [500, 50].map(|timeout_ms| {
             let slow_hosts = SimOptions {

@@ -215,3 +215,27 @@ fn create_engine_case(options: &ScenarioOptions, link_gbps: u32) -> Result<Case>
         },
     ))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "journal/bugs/engine-overload-waits-long.md")]
+    fn engine_with_199_peers_at_1_6_times_its_capacity_keeps_the_wait_short() {
+        let mut options = ScenarioOptions {
+            seed: 1,
+            ..ScenarioOptions::default()
+        };
+        options.sim.threads = Some(1);
+        let figures = create_engine_case(&options, 16).unwrap().run().figures;
+        let [wrong_deliveries, goodput, wait, ..] = &figures[..] else {
+            panic!("{figures:?}")
+        };
+        assert!(wrong_deliveries.is_met() && goodput.is_met(), "{figures:?}");
+        assert!(
+            wait.is_met(),
+            "journal/bugs/engine-overload-waits-long.md: {wait:?}"
+        );
+    }
+}

@@ -159,6 +159,34 @@ fn a_wait_at_the_sender_leaves_a_window_that_a_queue_on_the_path_closes() {
 }
 
 #[test]
+fn a_long_queue_on_the_path_lowers_the_slack_of_long_messages_first() {
+    for (queue_us, remaining_bytes, utilization, expected_share) in [
+        (18, 1_000_000, 0.8, 1.0),
+        (36, 1_000_000, 0.8, 0.5),
+        (36, 62_500, 0.8, 1.0),
+        (360, 1_000_000, 0.8, MIN_QUEUED_SLACK_SHARE),
+        (36, 1_000_000, 1.0, 1.0),
+    ] {
+        let mut link = LinkState::new(&Link::new(Some(LINK_BITS_PER_SECOND)), &Tuning::default());
+        link.record_short_message(0);
+        link.set_utilization([utilization; 2]);
+        let window = GrantWindow {
+            queue_ns: Some(queue_us * MICROSECOND),
+            ..GrantWindow::default()
+        };
+        let demand = Demand {
+            remaining_bytes,
+            ..DEMAND
+        };
+        assert_eq!(
+            window.compute_queued_slack_share(0, demand, &link),
+            expected_share,
+            "queue_us = {queue_us}, remaining_bytes = {remaining_bytes}"
+        );
+    }
+}
+
+#[test]
 fn a_slow_peer_queues_less_than_the_full_slack() {
     let bottleneck_ns_per_byte = 100;
     Model {

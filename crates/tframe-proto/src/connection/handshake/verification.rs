@@ -16,6 +16,8 @@ const POLL_INTERVAL_NS: Nanos = VERIFICATION_TIMEOUT_NS / (MAX_ACK_REQUESTS as N
 
 pub struct Verification {
     pub deadline: Nanos,
+    /// An earlier deadline, which the peer's first answer removes.
+    pub(super) answer_deadline: Nanos,
     /// When the check first timed out.
     pub overdue_since: Option<Nanos>,
     started_at: Nanos,
@@ -31,6 +33,7 @@ impl Verification {
         let timeout_ns = (3 * hello_ns).min(FRAMING_ATTEMPT_NS.saturating_sub(hello_ns));
         Self {
             deadline: now + timeout_ns.max(VERIFICATION_TIMEOUT_NS),
+            answer_deadline: Nanos::MAX,
             overdue_since: None,
             started_at: now,
             polled_at: now,
@@ -52,6 +55,9 @@ impl Verification {
         let Some(flow) = path.get_flow() else {
             return false;
         };
+        if flow.has_received_framed_header() {
+            self.answer_deadline = Nanos::MAX;
+        }
         if !flow.has_exchanged_full_segments() {
             // Part of a record shows that the peer runs, so only retransmissions are awaited.
             if flow.has_received_bad_record() {

@@ -108,7 +108,8 @@ impl LongAdmission {
             .first_refusal_at
             .unwrap_or(Nanos::MAX)
             .min(now + STANDING_QUEUE_NS / 4);
-        self.review_at = due_at.max(now + summary.message_count * REVIEW_NS_PER_MESSAGE);
+        let interval_ns = summary.message_count * REVIEW_NS_PER_MESSAGE;
+        self.review_at = due_at.max(now + interval_ns * link.get_scan_interval_factor(now));
         reviewed
     }
 }

@@ -19,7 +19,8 @@ impl BulkScheduler {
     pub fn new(config: &Config) -> Self {
         Self {
             link_state: LinkState::new(&config.link, &config.tuning)
-                .with_cheap_packets(config.has_cheap_packets),
+                .with_cheap_packets(config.has_cheap_packets)
+                .with_engine_count(config.engine_count),
             grants: grants::GrantScheduler::default(),
             scheduler: scheduler::Scheduler::default(),
             admission: admission::LongAdmission::default(),

@@ -67,7 +67,7 @@ impl Engine {
         if path.is_initiator() || path.get_open_time() > started_at {
             return None;
         }
-        subflow.dialer.redial.trusts_refusals = result != PathLoss::Refused.into();
+        subflow.dialer.redial.is_test_refused = Some(result == PathLoss::Refused.into());
         self.finish_dial_back(now, id, result == DialFailure::TestAnswered)
     }
 

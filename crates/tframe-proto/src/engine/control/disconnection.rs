@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use crate::connection::DialFailure;
 use crate::engine::Engine;
 use crate::engine::data::subflow::Subflow;
+use crate::event::SubflowId;
 use crate::path::PathLoss;
 use crate::session::QueueTimes;
 use crate::timeouts::{CALLER_REDIAL_NS, LEASE_NS, MIN_SILENCE_WAIT_NS};
@@ -54,6 +55,18 @@ impl Subflow {
 }
 
 impl Engine {
+    /// Starts the dial-back check of a caller whose request is open, because its result decides what a refused
+    /// dial means once that caller is silent.
+    pub(crate) fn check_caller(&mut self, now: Nanos, id: SubflowId) {
+        if self.data.subflows.find(id).is_some_and(|subflow| {
+            subflow.dial_back.get_result().is_none()
+                && (subflow.session.get_path()).is_some_and(|path| !path.is_initiator())
+                && subflow.session.has_open_requests(now)
+        }) {
+            self.advance_dial_back(now, id);
+        }
+    }
+
     pub(crate) fn handle_disconnection_timer(&mut self, now: Nanos, index: u32) {
         let Some(subflow) = (self.data.subflows.get_mut(index))
             .filter(|subflow| now >= subflow.session.disconnect_at)

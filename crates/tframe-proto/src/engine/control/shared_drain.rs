@@ -14,10 +14,6 @@ pub struct SharedDrain {
     pub silence_deadline: Nanos,
     /// When `admit_nested_sends` first succeeded.
     pub nested_sends_since: Option<Nanos>,
-    /// When it stops succeeding for the messages of `finished_subflows`, unless their peers drain too.
-    pub nested_sends_until: Nanos,
-    /// The subflows whose path the drain has finished at least once.
-    pub finished_subflows: FxHashSet<SubflowId>,
     pub has_drained_peers: bool,
     pub is_kept_open: bool,
 }

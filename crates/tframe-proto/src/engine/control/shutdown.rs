@@ -1,9 +1,10 @@
 //! Draining an endpoint.
 
 use crate::engine::Engine;
+use crate::event::SubflowId;
 use crate::path::PathLoss;
 use crate::session::Usage;
-use crate::timeouts::{CLOSING_TIMEOUT_NS, DRAIN_CHECK_NS, NESTED_SENDS_EXTENSION_NS};
+use crate::timeouts::{CLOSING_TIMEOUT_NS, DRAIN_CHECK_NS};
 use crate::wire::frame::Frame;
 use crate::wire::hello::Hello;
 use crate::{FailureReason, Nanos};
@@ -102,25 +103,12 @@ impl Engine {
     /// If the drain waits for a peer's messages, whose handlers may wait for sends of their own, accepts
     /// sends and stays open until the next [`shut_down`](Self::shut_down). Returns whether that has begun.
     pub fn admit_nested_sends(&mut self, now: Nanos) -> bool {
-        let drain = &mut self.control.shared_drain;
-        let mut has_open_work = false;
-        for subflow in self.data.subflows.iter() {
-            if subflow.session.get_path().is_some()
+        let has_open_work = self.data.subflows.iter().any(|subflow| {
+            subflow.session.get_path().is_some()
                 && !subflow.session.is_peer_drained()
                 && subflow.has_open_work(now)
-            {
-                has_open_work = true;
-                // A nested send that redials a finished subflow lets in the peer's queued messages. If
-                // those extended `nested_sends_until`, each round of sends would cause another.
-                if subflow.session.is_peer_closing()
-                    || !drain.finished_subflows.contains(&subflow.id)
-                {
-                    drain.nested_sends_until = now + NESTED_SENDS_EXTENSION_NS;
-                }
-            }
-        }
+        });
         let has_begun = has_open_work
-            && now < drain.nested_sends_until
             && !self.control.admits_nested_sends
             && (self.control.shutdown_deadline).is_some_and(|deadline| now < deadline);
         if has_begun {
@@ -128,6 +116,24 @@ impl Engine {
             (self.control.shared_drain.nested_sends_since).get_or_insert(now);
         }
         has_begun
+    }
+
+    /// Precedes a new path. If the last one of its session ended with the peer's drain, that peer is still closing,
+    /// and refuses what was submitted since. Otherwise each nested send would add work to its drain.
+    ///
+    /// The sends of a draining endpoint pass, because they are nested too.
+    pub(super) fn refuse_sends_to_closing_peer(&mut self, id: SubflowId) {
+        if let Some(subflow) = self.data.subflows.find(id)
+            && std::mem::take(&mut subflow.has_peer_shut_down)
+            && self.control.shutdown_deadline.is_none()
+        {
+            let failures = subflow.session.fail_messages(
+                FailureReason::Unreachable,
+                &mut self.data.records,
+                |submission| !submission.is_reply(),
+            );
+            (self.delivery.events).report_failures(failures, &mut self.counters);
+        }
     }
 
     /// Resets every flow of an engine that is about to be dropped. Its peers dial at once instead of
@@ -197,14 +203,10 @@ impl Engine {
                 continue;
             };
 
-            let id = subflow.id;
             let is_finished = subflow.session.is_peer_drained()
                 && subflow.is_idle(now)
                 && (self.data.subflows.mark_ready(index))
                     .is_some_and(|subflow| subflow.session.verify_receipts());
-            if is_finished {
-                self.control.shared_drain.finished_subflows.insert(id);
-            }
             if (is_overdue || is_finished)
                 && let Some(path) = self.detach_path(now, index, PathLoss::Finished)
             {

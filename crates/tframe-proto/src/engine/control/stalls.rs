@@ -18,6 +18,7 @@ impl Engine {
         index: u32,
         loss: PathLoss,
     ) {
+        self.report_flow_input(index);
         let is_delayed = loss == PathLoss::Stalled && self.await_slow_network(now, index).is_some();
         if !is_delayed && self.postpone_stall(now, index, loss).is_none() {
             self.handle_path_loss(now, index, loss);
@@ -123,6 +124,14 @@ impl Engine {
             self.begin_stall_test(now, id, start);
         }
         self.schedule_stall_check(now, index, responsive_ns.is_some())
+    }
+
+    /// Lets a failing flow's own past outweigh an earlier slow round trip of another connection.
+    pub(super) fn report_flow_input(&self, index: u32) -> Option<()> {
+        let path = self.data.subflows.get(index)?.session.get_path()?;
+        let rtt_ns = path.get_flow()?.get_rtt().get_upper_bound();
+        (self.group.lock_directory().delays).record_flow_input(path.get_receive_time(), rtt_ns);
+        Some(())
     }
 
     /// Keeps a stalled path, without pings, for as long as the delays of new connections explain its silence.

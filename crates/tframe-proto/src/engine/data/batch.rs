@@ -59,6 +59,7 @@ impl Engine {
         read_clock: impl FnMut() -> Nanos,
     ) {
         let mut recipient = Recipient {
+            now,
             handler,
             read_clock,
         };
@@ -94,7 +95,7 @@ impl Engine {
             let oldest = &pipeline[get_slot(PIPELINE_LENGTH - 1)];
             count += 1;
             if count >= PIPELINE_LENGTH {
-                self.receive_subflow_packet(now, oldest.index, &oldest.packet, &mut recipient);
+                self.receive_subflow_packet(oldest.index, &oldest.packet, &mut recipient);
             }
         }
         // An engine that keeps up has batches of a few packets, which all end before these stages.
@@ -109,21 +110,21 @@ impl Engine {
             iter_last(KEY_STAGE).for_each(|entry| self.prefetch_keys(entry.new_index));
         }
         for entry in iter_last(PIPELINE_LENGTH - 1) {
-            self.receive_subflow_packet(now, entry.index, &entry.packet, &mut recipient);
+            self.receive_subflow_packet(entry.index, &entry.packet, &mut recipient);
         }
         if now >= self.data.marks_from {
-            iter_last(MARKS_PER_BATCH).for_each(|entry| self.mark_flow(entry.index));
+            iter_last(MARKS_PER_BATCH).for_each(|entry| self.mark_flow(now, entry.index));
         }
     }
 
     /// Treats a packet as if a switch had marked it, because the device's backlog stands. The busiest
     /// senders then keep their short messages, before the device overflows and while they can still refuse more.
     #[cold]
-    fn mark_flow(&mut self, index: u32) {
+    fn mark_flow(&mut self, now: Nanos, index: u32) {
         if let Some(flow) = (self.data.subflows.get_mut(index))
             .and_then(|subflow| subflow.session.get_path_mut()?.get_flow_mut())
         {
-            flow.request_congestion_echo();
+            flow.request_congestion_echo(now);
         }
     }
 

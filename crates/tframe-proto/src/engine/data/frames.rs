@@ -34,11 +34,11 @@ impl Engine {
     #[inline(always)]
     pub(crate) fn handle_segment(
         &mut self,
-        now: Nanos,
         index: u32,
         segment: &Segment<'_>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Result<(), PathLoss> {
+        let now = recipient.now;
         let Some(subflow) = self.data.subflows.get_mut(index) else {
             return Ok(());
         };
@@ -56,7 +56,7 @@ impl Engine {
         if subflow.session.is_tag_bound(segment.header.window) {
             self.handle_tagged_bytes(now, index, segment.header.window, cursor)
         } else {
-            self.handle_records(now, index, cursor, recipient)
+            self.read_records(index, cursor, false, recipient)
         }
     }
 
@@ -87,21 +87,9 @@ impl Engine {
     }
 
     /// Processes records of a ready subflow's path.
-    #[inline(always)]
-    pub(crate) fn handle_records(
-        &mut self,
-        now: Nanos,
-        index: u32,
-        cursor: Cursor<'_>,
-        recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
-    ) -> Result<(), PathLoss> {
-        self.read_records(now, index, cursor, false, recipient)
-    }
-
     #[inline(never)]
     pub(crate) fn read_records(
         &mut self,
-        now: Nanos,
         index: u32,
         mut cursor: Cursor<'_>,
         is_fast_path: bool,
@@ -113,14 +101,18 @@ impl Engine {
             && !cursor.bytes.is_empty()
             && let Some(subflow) = self.data.subflows.get_steady_mut(index)
             && let Some(path) = subflow.session.get_path_mut()
-            && let Some(reader) =
-                (path.read_record(now, &mut cursor, Some(&mut buffer), &mut self.counters))
-                    .transpose()
+            && let Some(reader) = (path.read_record(
+                recipient.now,
+                &mut cursor,
+                Some(&mut buffer),
+                &mut self.counters,
+            ))
+            .transpose()
         {
             result = reader.and_then(|reader| {
                 self.counters.records_fast_path += u64::from(is_fast_path);
                 self.counters.records_general_path += u64::from(!is_fast_path);
-                self.read_frames(now, index, reader, cursor.position, recipient)
+                self.read_frames(index, reader, cursor.position, recipient)
             });
         }
         self.data.plaintext_buffer = buffer;
@@ -131,7 +123,6 @@ impl Engine {
     #[inline(always)]
     pub(super) fn read_frames(
         &mut self,
-        now: Nanos,
         index: u32,
         mut reader: Reader<'_>,
         position: u64,
@@ -139,13 +130,13 @@ impl Engine {
     ) -> Result<(), PathLoss> {
         while let Some(&frame_type) = reader.0.first() {
             let rest = match frame_type {
-                REPLY => self.read_message::<REPLY>(now, index, reader, recipient),
-                REQUEST => self.read_message::<REQUEST>(now, index, reader, recipient),
-                RECEIPT => self.read_receipt(now, index, reader, recipient),
-                _ => self.read_other_frame(now, index, reader, position, recipient)?,
+                REPLY => self.read_message::<REPLY>(index, reader, recipient),
+                REQUEST => self.read_message::<REQUEST>(index, reader, recipient),
+                RECEIPT => self.read_receipt(index, reader, recipient),
+                _ => self.read_other_frame(index, reader, position, recipient)?,
             };
             let Some(rest) = rest else {
-                return self.handle_control_frame(now, index, None, position);
+                return self.handle_control_frame(recipient.now, index, None, position);
             };
             reader = rest;
         }
@@ -156,7 +147,6 @@ impl Engine {
     #[inline(never)]
     fn read_other_frame<'a>(
         &mut self,
-        now: Nanos,
         index: u32,
         mut reader: Reader<'a>,
         position: u64,
@@ -164,13 +154,13 @@ impl Engine {
     ) -> Result<Option<Reader<'a>>, PathLoss> {
         match reader.0.first() {
             Some(&MESSAGE) => {
-                return Ok(self.read_message::<MESSAGE>(now, index, reader, recipient));
+                return Ok(self.read_message::<MESSAGE>(index, reader, recipient));
             }
-            Some(&PROBE) => return Ok(self.read_message::<PROBE>(now, index, reader, recipient)),
+            Some(&PROBE) => return Ok(self.read_message::<PROBE>(index, reader, recipient)),
             Some(&PADDING) => reader.skip_padding(),
             _ => match reader.read_frame() {
                 Some(Frame::Padding) => {}
-                frame => self.handle_control_frame(now, index, frame, position)?,
+                frame => self.handle_control_frame(recipient.now, index, frame, position)?,
             },
         }
         Ok(Some(reader))
@@ -181,7 +171,6 @@ impl Engine {
     #[inline(never)]
     fn read_message<'a, const FRAME_TYPE: u8>(
         &mut self,
-        now: Nanos,
         index: u32,
         mut reader: Reader<'a>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
@@ -190,7 +179,7 @@ impl Engine {
         if data.len() > MAX_SHORT_RECORD_BYTES {
             return None;
         }
-        self.handle_message(now, index, number, role, data, recipient);
+        self.handle_message(index, number, role, data, recipient);
         Some(reader)
     }
 
@@ -198,16 +187,15 @@ impl Engine {
     #[inline(never)]
     fn read_receipt<'a>(
         &mut self,
-        now: Nanos,
         index: u32,
         mut reader: Reader<'a>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Option<Reader<'a>> {
         let numbers = reader.read_receipt()?;
         if numbers.end - numbers.start == 1 {
-            self.confirm_first(now, index, numbers, recipient);
+            self.confirm_first(index, numbers, recipient);
         } else {
-            self.handle_receipts(now, index, numbers, recipient);
+            self.handle_receipts(index, numbers, recipient);
         }
         Some(reader)
     }
@@ -215,7 +203,6 @@ impl Engine {
     #[inline(never)]
     fn handle_receipts(
         &mut self,
-        now: Nanos,
         index: u32,
         mut numbers: Range<u64>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
@@ -225,7 +212,7 @@ impl Engine {
             && let Some(mut run) = subflow.session.take_receipt_run(&mut numbers)
         {
             while !run.is_empty()
-                && let Some(next_number) = self.confirm_first(now, index, run.clone(), recipient)
+                && let Some(next_number) = self.confirm_first(index, run.clone(), recipient)
             {
                 run.start = next_number;
             }
@@ -263,14 +250,13 @@ impl Engine {
     #[inline(always)]
     fn handle_message(
         &mut self,
-        now: Nanos,
         index: u32,
         number: u64,
         role: Role,
         data: &[u8],
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Option<()> {
-        self.bulk.link_state.record_short_message(now);
+        self.bulk.link_state.record_short_message(recipient.now);
         let subflow = self.data.subflows.get_steady_mut(index)?;
         if !subflow.session.is_next_message(number)
             || data.len() > self.config.limits.max_message_bytes
@@ -278,34 +264,33 @@ impl Engine {
             || subflow.may_repeat_reply(role)
         {
             std::hint::cold_path();
-            return self.handle_irregular_message(now, index, (number, role), data, recipient);
+            return self.handle_irregular_message(index, (number, role), data, recipient);
         }
-        self.accept_short_message::<false>(now, index, (number, role), data, recipient)
+        self.accept_short_message::<false>(index, (number, role), data, recipient)
     }
 
     #[inline(never)]
     fn handle_irregular_message(
         &mut self,
-        now: Nanos,
         index: u32,
         (number, role): (u64, Role),
         data: &[u8],
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Option<()> {
-        (self.admit_message(now, index, number, role, data.len())).then_some(())?;
-        self.accept_short_message::<true>(now, index, (number, role), data, recipient)
+        (self.admit_message(recipient.now, index, number, role, data.len())).then_some(())?;
+        self.accept_short_message::<true>(index, (number, role), data, recipient)
     }
 
     /// Lends or queues an admitted message. `MAY_REPEAT` is that of [`Subflow::accept_message`](super::subflow::Subflow::accept_message).
     #[inline(always)]
     fn accept_short_message<const MAY_REPEAT: bool>(
         &mut self,
-        now: Nanos,
         index: u32,
         (number, role): (u64, Role),
         data: &[u8],
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Option<()> {
+        let now = recipient.now;
         // Another engine may have reported it, and this one stops only after its input.
         if self.is_superseded() {
             std::hint::cold_path();
@@ -387,14 +372,13 @@ impl Engine {
     #[inline(always)]
     fn confirm_first(
         &mut self,
-        now: Nanos,
         index: u32,
         mut numbers: Range<u64>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) -> Option<u64> {
         let subflow = self.data.subflows.get_steady_mut(index)?;
         let log = ConfirmationLog {
-            now,
+            now: recipient.now,
             peer: &subflow.identity,
             latencies: &mut self.latencies,
             counters: &mut self.counters,

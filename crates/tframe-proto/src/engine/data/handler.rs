@@ -251,14 +251,17 @@ impl<'a> MessageView<'a> {
 
 /// Where the events of a packet go: to a handler if possible, and otherwise to the queues.
 pub(crate) struct Recipient<H, C> {
+    /// The time of the pass that reads the packet.
+    pub now: Nanos,
     pub handler: Option<H>,
     /// Returns the current time or a later one. The previous call of `handler` may have taken long.
     pub read_clock: C,
 }
 
 impl Recipient<Infallible, fn() -> Nanos> {
-    pub fn without_handler() -> Self {
+    pub fn without_handler(now: Nanos) -> Self {
         Self {
+            now,
             handler: None,
             read_clock: || Nanos::MAX,
         }

@@ -40,16 +40,14 @@ impl Engine {
     /// `checksum_verified` is set.
     pub fn handle_packet(&mut self, now: Nanos, packet: &[u8], checksum_verified: bool) {
         self.receive_packet(
-            now,
             (packet, checksum_verified, now),
-            &mut Recipient::without_handler(),
+            &mut Recipient::without_handler(now),
         );
     }
 
     #[inline(never)]
     pub(crate) fn receive_packet(
         &mut self,
-        now: Nanos,
         (packet, checksum_verified, arrived_at): ReceivedPacket<'_>,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
@@ -73,39 +71,38 @@ impl Engine {
                     length + segment_count * (header_length + ETHERNET_OVERHEAD_BYTES),
                 );
                 self.bulk.link_state.set_arrival(PacketArrival {
-                    delay_ns: now.saturating_sub(arrived_at),
+                    delay_ns: recipient.now.saturating_sub(arrived_at),
                     is_marked: segment.is_ce(),
                 });
-                self.dispatch_segment(now, packet, &segment, self.index, recipient);
+                self.dispatch_segment(packet, &segment, self.index, recipient);
             }
         }
     }
 
     pub(crate) fn handle_forwarded_packet(
         &mut self,
-        now: Nanos,
         packet: &[u8],
         (arrival_engine, arrived_at): (usize, Nanos),
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
         if let Ok(segment) = Segment::parse(packet, true) {
             self.bulk.link_state.set_arrival(PacketArrival {
-                delay_ns: now.saturating_sub(arrived_at),
+                delay_ns: recipient.now.saturating_sub(arrived_at),
                 is_marked: segment.is_ce(),
             });
-            self.dispatch_segment(now, packet, &segment, arrival_engine, recipient);
+            self.dispatch_segment(packet, &segment, arrival_engine, recipient);
         }
     }
 
     #[inline(always)]
     fn dispatch_segment(
         &mut self,
-        now: Nanos,
         packet: &[u8],
         segment: &Segment<'_>,
         arrival_engine: usize,
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
+        let now = recipient.now;
         if starts_with_offer(segment.payload)
             && self.handle_offer_segment(now, packet, segment, arrival_engine)
         {
@@ -113,7 +110,7 @@ impl Engine {
         }
         let must_dispatch_again = match self.data.flows.find_route(segment) {
             Some(Route::Peer(index)) => {
-                return self.handle_peer_segment(now, index, segment, arrival_engine, recipient);
+                return self.handle_peer_segment(index, segment, arrival_engine, recipient);
             }
             Some(Route::Handshake(index)) => {
                 self.handle_handshake_segment(now, index, segment, arrival_engine)
@@ -122,14 +119,13 @@ impl Engine {
         };
         if must_dispatch_again {
             let arrival = (arrival_engine, self.get_arrival_time(now));
-            self.handle_forwarded_packet(now, packet, arrival, recipient);
+            self.handle_forwarded_packet(packet, arrival, recipient);
         }
     }
 
     #[inline(always)]
     fn handle_peer_segment(
         &mut self,
-        now: Nanos,
         index: u32,
         segment: &Segment<'_>,
         arrival_engine: usize,
@@ -152,8 +148,8 @@ impl Engine {
         flow.set_arrival_engine(arrival_engine);
         let length = segment.payload.len();
         (self.balancer).add_peer_work(index, length, subflow.session.is_long_data(length));
-        if let Err(loss) = self.handle_segment(now, index, segment, recipient) {
-            self.handle_path_loss(now, index, loss);
+        if let Err(loss) = self.handle_segment(index, segment, recipient) {
+            self.handle_flow_error(recipient.now, index, loss);
         }
     }
 
@@ -312,9 +308,12 @@ impl Engine {
                         bytes: records,
                     };
 
-                    if let Err(loss) =
-                        self.handle_records(now, index, cursor, &mut Recipient::without_handler())
-                    {
+                    if let Err(loss) = self.read_records(
+                        index,
+                        cursor,
+                        false,
+                        &mut Recipient::without_handler(now),
+                    ) {
                         self.handle_path_loss(now, index, loss);
                     }
                     return;

@@ -62,8 +62,10 @@ impl Subflow {
             true => self.disconnected_at + REDIAL_NS,
             false => Nanos::MAX,
         };
-        self.successor_deadline =
-            (is_peer_closing && loss == PathLoss::Finished && !is_dialable).then_some(Nanos::MAX);
+        let has_finished = is_peer_closing && loss == PathLoss::Finished;
+        // `Closing` also retires an extra subflow.
+        self.has_peer_shut_down = has_finished && self.extra.is_none();
+        self.successor_deadline = (has_finished && !is_dialable).then_some(Nanos::MAX);
         if matches!(loss, PathLoss::Goodbye | PathLoss::Finished) {
             self.abandon_peer();
         }

@@ -53,11 +53,11 @@ impl Engine {
     #[inline]
     pub(crate) fn handle_remote_reply(
         &mut self,
-        now: Nanos,
         reply: ShortReply,
         data: &[u8],
         recipient: &mut Recipient<impl Handler, impl FnMut() -> Nanos>,
     ) {
+        let now = recipient.now;
         let (id, owner) = (reply.id, reply.owner as usize);
         let kind = MessageKind::Reply { tag: reply.tag };
         // The entry is empty while the handler borrows the engine.

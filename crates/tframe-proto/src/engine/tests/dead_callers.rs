@@ -129,7 +129,6 @@ fn refused_dial_cancels_the_request_of_a_checked_caller() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/unchecked-dead-caller-waits-for-silence.md")]
 fn refused_dial_cancels_the_request_of_a_caller_that_exits_at_once() {
     assert_eq!(
         count_cancellations_after_exit(100),

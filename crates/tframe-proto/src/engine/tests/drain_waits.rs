@@ -253,7 +253,7 @@ fn nested_send_outlasts_an_outage_that_follows_its_dial() {
 
 /// Returns a pair whose side 0 drains, has answered its only call, and has then redialled side 1 for a
 /// nested send. Side 1 has made the call `queued` between those two paths.
-fn redial_finished_peer() -> (Pair, Nanos) {
+fn redial_finished_peer() -> Pair {
     let mut pair = create_pair();
     let call_side_zero = |pair: &mut Pair, payload: &[u8]| {
         let destination = crate::Destination::Name("side0");
@@ -276,23 +276,13 @@ fn redial_finished_peer() -> (Pair, Nanos) {
     engine.shut_down(pair.now, deadline);
     pair.run(200 * MILLISECOND);
     assert!(pair.list_payloads(1).contains(&&b"nested"[..]));
-    (pair, deadline)
-}
-
-#[test]
-fn calls_that_follow_a_redial_extend_nested_sends_by_one_second() {
-    let (mut pair, deadline) = redial_finished_peer();
-    assert!(pair.engines[0].admit_nested_sends(pair.now));
-    pair.engines[0].shut_down(pair.now, deadline);
-    pair.run(SECOND);
-    assert!(!pair.engines[0].admit_nested_sends(pair.now));
+    pair
 }
 
 /// See `journal/bugs/released-sends-livelock-drain.md`.
 #[test]
-#[should_panic(expected = "the drain has taken a new call")]
 fn redial_for_a_nested_send_adds_no_call_to_a_drain() {
-    let (pair, _) = redial_finished_peer();
+    let pair = redial_finished_peer();
     assert!(
         pair.list_payloads(0).is_empty(),
         "the drain has taken a new call"
@@ -301,14 +291,22 @@ fn redial_for_a_nested_send_adds_no_call_to_a_drain() {
 
 /// See `journal/bugs/released-sends-livelock-drain.md`.
 #[test]
-#[should_panic(expected = "the drain waits for a call whose nested sends it withholds")]
 fn slow_handler_of_a_call_that_follows_a_redial_can_make_a_nested_call() {
-    let (mut pair, _) = redial_finished_peer();
+    let mut pair = redial_finished_peer();
     pair.run(1500 * MILLISECOND);
     let has_open_call = pair.list_payloads(0).contains(&&b"queued"[..])
         && list_failures(&pair.events[1]).is_empty();
     assert!(
         !has_open_call || pair.engines[0].admit_nested_sends(pair.now),
         "the drain waits for a call whose nested sends it withholds"
+    );
+}
+
+#[test]
+fn call_that_waits_for_a_successor_fails_undelivered_when_its_closing_peer_redials() {
+    let pair = redial_finished_peer();
+    assert_eq!(
+        list_failures(&pair.events[1]),
+        [(crate::FailureReason::Unreachable, Delivery::No)]
     );
 }

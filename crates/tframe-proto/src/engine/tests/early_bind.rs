@@ -82,6 +82,48 @@ fn size_limit_in_either_direction_lowers_the_segment_size() {
     }
 }
 
+/// Returns the segments of at most 500 bytes into which a middlebox splits `packet`.
+fn split_packet(packet: &[u8]) -> Vec<Vec<u8>> {
+    const MAX_PAYLOAD_BYTES: usize = 500;
+    let segment = Segment::parse(packet, true).unwrap();
+    let headers = &packet[..packet.len() - segment.payload.len()];
+    let chunks = segment.payload.chunks(MAX_PAYLOAD_BYTES).enumerate();
+    Vec::from_iter(chunks.map(|(index, chunk)| {
+        let mut piece = [headers, chunk].concat();
+        let offset = (index * MAX_PAYLOAD_BYTES) as u32;
+        let (length, sequence) = (piece.len() as u16, segment.header.sequence);
+        piece[2..4].copy_from_slice(&length.to_be_bytes());
+        piece[24..28].copy_from_slice(&sequence.wrapping_add(offset).to_be_bytes());
+        piece
+    }))
+}
+
+/// See `journal/bugs/gro-hides-resegmentation.md`.
+#[test]
+fn resegmentation_that_every_handshake_misses_causes_a_fallback_without_a_stall() {
+    for sender in 0..2 {
+        let mut pair = Pair::new();
+        pair.send_to(1, 0, 100);
+        pair.run(200 * MILLISECOND);
+        let (destination, data) = (Destination::Name(["side1", "side0"][sender]), [7; 1000]);
+        let engine = &mut pair.engines[sender];
+        (engine.send(
+            pair.now,
+            destination,
+            data[..].into(),
+            SendOptions::default(),
+        ))
+        .unwrap();
+        // GRO merges the pieces of each full-size record again.
+        pair.run_with(100 * MILLISECOND, |packet| match packet.len() {
+            1000..1500 => split_packet(&packet),
+            _ => vec![packet],
+        });
+        let payloads = pair.list_payloads(1 - sender);
+        assert_eq!(payloads.last(), Some(&&data[..]), "sender = {sender}");
+    }
+}
+
 #[test]
 fn rewritten_window_keeps_the_flow_and_a_proxy_ends_it() {
     for (is_proxy, expected_path) in [(false, PathKind::Framed), (true, PathKind::Tcp)] {

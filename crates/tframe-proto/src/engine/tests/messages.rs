@@ -248,7 +248,6 @@ fn probe_is_confirmed_and_not_delivered() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/stray-reset-replaces-flow.md")]
 fn stray_reset_with_the_expected_sequence_number_costs_no_flow() {
     let mut pair = super::deadlines::create_connected_pair([1 << 20; 2]);
     let path_count = pair.engines[0].get_counters().paths_opened;

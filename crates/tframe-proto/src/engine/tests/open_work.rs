@@ -58,7 +58,6 @@ fn drain_waits_for_messages_that_were_sent_during_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/drain-dials-before-sender.md")]
 fn drain_delivers_a_message_after_an_outage_of_any_length() {
     for outage_ms in (0..2000).step_by(50) {
         let mut pair = create_pair();

@@ -106,6 +106,8 @@ struct SlowReader {
     timeout_ns: Nanos,
     length: usize,
     confirmation_delay_ns: Nanos,
+    /// Delays count from this step.
+    first_measured_step: u64,
 }
 
 impl Default for SlowReader {
@@ -117,6 +119,7 @@ impl Default for SlowReader {
             timeout_ns: 5 * SECOND,
             length: 8,
             confirmation_delay_ns: 0,
+            first_measured_step: 0,
         }
     }
 }
@@ -168,7 +171,9 @@ impl SlowReader {
                     pair.engines[1].poll_event_deferred(now)
             {
                 let sent_at = u64::from_be_bytes(message.data[..8].try_into().unwrap());
-                max_delay_ns = max_delay_ns.max(now - sent_at);
+                if step >= self.first_measured_step {
+                    max_delay_ns = max_delay_ns.max(now - sent_at);
+                }
                 unconfirmed.push_back((now + self.confirmation_delay_ns, message.id));
             }
             while let Some((_, id)) = unconfirmed.pop_front_if(|entry| entry.0 <= now) {
@@ -340,6 +345,23 @@ fn messages_at_twice_and_ten_times_the_capacity_wait_less_than_200_ms() {
         delays.iter().all(|&delay| delay < 200 * MILLISECOND),
         "{delays:?} ns"
     );
+}
+
+#[test]
+fn latency_is_normal_within_a_second_of_a_readers_overload() {
+    let reader = SlowReader {
+        first_measured_step: 19_000,
+        ..SlowReader::default()
+    };
+    let (refused_count, max_delay_ns) = reader.run(|step, _| {
+        if step < 9000 {
+            2
+        } else {
+            u64::from(step % 5 != 0)
+        }
+    });
+    assert!((8000..9000).contains(&refused_count), "{refused_count}");
+    assert!(max_delay_ns < MILLISECOND, "{max_delay_ns}");
 }
 
 #[test]

@@ -136,6 +136,32 @@ fn flow_of_a_paused_peer_stays_and_each_ping_gets_one_answer() {
     assert_eq!(pair.engines[0].get_counters().syns_sent, 1);
 }
 
+/// A known issue: see `journal/bugs/flow-pings-saturate-busy-host.md`.
+#[test]
+#[should_panic(expected = "each late acknowledgment starts another check")]
+fn peer_that_has_just_been_slow_gets_no_further_pings() {
+    let (mut pair, _) = connect_pair();
+    let ping_counts = [1, 2].map(|tag| {
+        pair.send_to(1, tag, 100);
+        let mut queued = Vec::new();
+        pair.run_with(300 * MILLISECOND, |packet| {
+            queued.push(packet);
+            Vec::new()
+        });
+        for packet in &queued {
+            pair.engines[1].handle_packet(pair.now, packet, true);
+        }
+        pair.run(50 * MILLISECOND);
+        pair.engines[0].get_counters().flow_pings_sent
+    });
+    assert_eq!(pair.list_confirmed_tags(), [1, 2]);
+    assert!(ping_counts[0] > 0);
+    assert_eq!(
+        ping_counts[1], ping_counts[0],
+        "each late acknowledgment starts another check"
+    );
+}
+
 #[test]
 fn peer_with_an_input_backlog_answers_no_ping() {
     let (mut pair, port) = connect_pair();

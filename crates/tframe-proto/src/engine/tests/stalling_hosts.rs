@@ -1,10 +1,13 @@
 //! First messages between hosts that stall, over a network with queues and loss.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use super::*;
 use crate::{MILLISECOND, SECOND};
+
+/// Only this source address is translated in framed packets too.
+const NAT_IP: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 9);
 
 enum Input {
     Packet(Vec<u8>),
@@ -80,7 +83,11 @@ impl Hosts {
         while engine.poll_event(now).is_some() {}
         engine.transmit(now, &mut output);
         let arrival = now + self.rtt_ns / 2;
-        for packet in output.0 {
+        for mut packet in output.0 {
+            if self.source_ip == NAT_IP {
+                // The source address of side 0, and the destination address of side 1.
+                packet[15 + 4 * side] = [NAT_IP.octets()[3], 1][side];
+            }
             if self.random.u32(..100) > 0 {
                 self.queue_input(1 - side, arrival, Input::Packet(packet));
             }
@@ -170,16 +177,25 @@ fn stalls_on_a_network_that_is_slower_than_the_timeouts_cause_no_fallback() {
 
 #[test]
 fn late_hello_suggests_a_proxy_only_if_the_addresses_differ() {
-    let counts = [30, 60].map(|rtt_ms| count_fallbacks(rtt_ms, get_address(0).ip()));
-    assert!(counts.iter().all(|&count| count <= 45), "{counts:?}");
+    assert_eq!(count_fallbacks(60, get_address(0).ip()), 0);
     // No framed packet has this source, so each of these runs must deliver its message on a stream.
     assert_eq!(count_fallbacks(30, get_address(5).ip()), 300);
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/stalls-cause-distant-fallback.md")]
 fn stalls_during_a_handshake_cause_no_fallback_of_a_distant_peer() {
     let count = count_fallbacks(30, get_address(0).ip());
+    assert_eq!(
+        count, 0,
+        "see journal/bugs/stalls-cause-distant-fallback.md"
+    );
+}
+
+#[test]
+#[should_panic(expected = "journal/bugs/stalls-cause-distant-fallback.md")]
+fn stalls_during_a_handshake_cause_no_fallback_behind_nat() {
+    let count = count_fallbacks(30, NAT_IP.into());
+    assert!(count < 200, "{count} fallbacks exceed the known rate");
     assert_eq!(
         count, 0,
         "see journal/bugs/stalls-cause-distant-fallback.md"

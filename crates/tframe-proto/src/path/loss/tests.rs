@@ -355,6 +355,17 @@ fn pauses_of_the_peer_neither_stall_a_flow_nor_delay_the_next_stall() {
 }
 
 #[test]
+fn queue_before_a_block_delays_the_stall_only_once() {
+    let mut pair = FlowPair::new(RTT_NS, true);
+    for queue_ms in (0..150).chain([150; 50]) {
+        let rtt_ns = RTT_NS + queue_ms * MILLISECOND;
+        transfer_segments(&mut pair, [1, 0], |_, _| Some(rtt_ns));
+    }
+    let stall_ms = measure_stall(&mut pair) / MILLISECOND;
+    assert!((600..650).contains(&stall_ms), "stall_ms = {stall_ms}");
+}
+
+#[test]
 fn a_pause_of_this_process_is_no_round_trip() {
     let mut pair = FlowPair::new(RTT_NS, true);
     pair.unsent_counts = [1, 0];

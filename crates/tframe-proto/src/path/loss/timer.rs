@@ -6,7 +6,8 @@
 use super::rtt::RttEstimator;
 use crate::Nanos;
 use crate::timeouts::{
-    MAX_PROBE_ALLOWANCE_NS, MAX_PROBE_BACKOFF_NS, MAX_PROMPT_DELAY_NS, STALL_NS,
+    MAX_PROBE_ALLOWANCE_NS, MAX_PROBE_BACKOFF_NS, MAX_PROMPT_DELAY_NS, MAX_REPEATED_PROBE_NS,
+    STALL_NS,
 };
 use crate::wire::record::AckPolicy;
 
@@ -68,7 +69,13 @@ impl ProbeTimer {
             return timeout;
         }
         std::hint::cold_path();
-        timeout + ((base << self.backoff_exponent) - base).min(MAX_PROBE_BACKOFF_NS)
+        let timeout = timeout + ((base << self.backoff_exponent) - base).min(MAX_PROBE_BACKOFF_NS);
+        if self.timeout_count == 0 {
+            return timeout;
+        }
+        // The first timeout has waited for the path's queue, which a fault may have emptied since.
+        // The timeouts that remain until a stall still leave the first probe 1.5 round trips.
+        timeout.min((MAX_REPEATED_PROBE_NS + 2 * rtt.get_minimum()).max(rtt.get_smoothed() / 2))
     }
 
     /// Returns the longest wait for an overtaken span, whose repair must precede the next probe.

@@ -14,12 +14,13 @@ use crate::driver::PacketVerdict;
 use crate::poller::signal;
 use crate::read_clock;
 
-/// No packet is read or sent later than this after a check of the bound address and the IPsec policies.
+/// No packet is read or sent later than this after a check of the bound address and the IPsec policies,
+/// or sent later than this after a check for changed routes.
 const CHECK_INTERVAL_NS: Nanos = 1_000_000;
 /// After so long without a transmission, the process may have been stopped, with the threads that follow
 /// routes and rules.
 const PAUSE_NS: Nanos = 20_000_000;
-/// How long packets wait for those threads.
+/// How long packets then wait for the thread that reads the rules.
 const MAX_HOLD_NS: Nanos = 250_000_000;
 /// Routes are compared in slices of this length, or of one flow.
 const SLICE_NS: Nanos = 500_000;
@@ -42,13 +43,12 @@ pub(super) struct PolicyChecks {
     next_check_at: Nanos,
     transmitted_at: Nanos,
     hold_deadline: Nanos,
+    next_route_check_at: Nanos,
+    /// The generation of the last comparison of all flows that has begun.
     route_generation: u64,
-    /// The generation of the last comparison that has ended, and the last one from a pause.
-    finished_generation: u64,
-    required_generation: u64,
-    /// Whether `record_suspension` has been called since `required_generation` was updated.
-    was_suspended: bool,
-    /// The flows that must be compared with that generation before their next packet.
+    /// The last generation that `unverified_flows` reflects.
+    listed_generation: u64,
+    /// The flows that a change may affect. Each is compared before its next packet.
     unverified_flows: FxHashMap<(u16, SocketAddr), FlowOrigin>,
     /// Those of them that the current transmission has found to be diverted.
     denied_flows: FxHashSet<(u16, SocketAddr)>,
@@ -73,6 +73,15 @@ impl PolicyChecks {
     /// Returns the start of the engine's next slice.
     fn reserve_slice(&mut self, now: Nanos) -> Nanos {
         *(self.slice_at).get_or_insert_with(|| reserve_time(now, self.last_slice_ns).start)
+    }
+
+    /// Reserves time for `verification_ns`. Returns whether that of earlier verifications has not ended.
+    fn reserve_verification(&mut self, now: Nanos) -> bool {
+        if self.verification_ns >= SLICE_NS {
+            let work_ns = std::mem::take(&mut self.verification_ns);
+            self.next_verification_at = reserve_time(now, work_ns).end;
+        }
+        now < self.next_verification_at
     }
 }
 
@@ -104,22 +113,14 @@ impl Streams {
             device.refresh_routes();
             self.policy.hold_deadline = now + MAX_HOLD_NS;
         }
-        if now < self.policy.hold_deadline {
-            if !self.apply_missed_rules(now, engine) {
-                return PacketVerdict::Hold;
-            }
-            self.policy.hold_deadline = 0;
+        if now >= self.policy.next_route_check_at && !self.list_unverified_flows(now, engine) {
+            return PacketVerdict::Hold;
         }
         if self.policy.unverified_flows.is_empty() {
             PacketVerdict::Send
         } else {
             self.prepare_verification(now, engine)
         }
-    }
-
-    /// Reports that the engine's client was idle or stopped until now.
-    pub(crate) fn record_suspension(&mut self) {
-        (self.policy.was_suspended, self.policy.transmitted_at) = (true, 0);
     }
 
     #[cold]
@@ -129,11 +130,7 @@ impl Streams {
         for flow in checks.denied_flows.drain() {
             checks.unverified_flows.remove(&flow);
         }
-        if checks.verification_ns >= SLICE_NS {
-            let work_ns = std::mem::take(&mut checks.verification_ns);
-            checks.next_verification_at = reserve_time(now, work_ns).end;
-        }
-        if self.delegated.is_some() && now < checks.next_verification_at {
+        if checks.reserve_verification(now) && self.delegated.is_some() {
             PacketVerdict::Hold
         } else {
             PacketVerdict::Verify
@@ -154,10 +151,10 @@ impl Streams {
             && !checks.denied_flows.contains(&flow)
         {
             let start_cpu_ns = read_cpu_time();
-            if routes.may_divert_flow(local.port(), remote, origin) {
-                checks.denied_flows.insert(flow);
-            } else {
-                checks.unverified_flows.remove(&flow);
+            match routes.may_divert_flow(local.port(), remote, origin) {
+                Some(true) => _ = checks.denied_flows.insert(flow),
+                Some(false) => _ = checks.unverified_flows.remove(&flow),
+                None => {}
             }
             checks.verification_ns += read_cpu_time() - start_cpu_ns;
         }
@@ -167,28 +164,45 @@ impl Streams {
         )
     }
 
-    /// Returns whether the comparison with the rules that may date from a pause has begun.
+    /// Adds the flows that new routes or rules may affect to `unverified_flows`. Returns false if
+    /// packets must wait for that.
     #[cold]
-    fn apply_missed_rules(&mut self, now: Nanos, engine: &mut Engine) -> bool {
-        let Some(routes) = self.ports.get_policy_routes() else {
+    fn list_unverified_flows(&mut self, now: Nanos, engine: &mut Engine) -> bool {
+        let (Some(routes), checks) = (self.ports.get_policy_routes(), &mut self.policy) else {
             return true;
         };
-        if !routes.is_current() {
+        if (now < checks.hold_deadline && !routes.has_current_rules())
+            || (checks.reserve_verification(now) && self.delegated.is_some())
+        {
             return false;
         }
-        let (generation, checks) = (routes.get_generation(), &mut self.policy);
-        let pause_generation = match std::mem::take(&mut checks.was_suspended) {
-            true => generation,
-            false => routes.get_pause_generation(),
-        };
-        if pause_generation > checks.required_generation.max(checks.finished_generation) {
-            checks.required_generation = pause_generation;
-            checks.unverified_flows = (engine.list_flows(now).into_iter())
-                .map(|(local_port, remote, origin)| ((local_port, remote), origin))
-                .collect();
+        checks.next_route_check_at = now + CHECK_INTERVAL_NS;
+        // A sender that has kept running leaves the frequent kinds of changes to the background comparison.
+        let was_silent = std::mem::take(&mut checks.hold_deadline) != 0;
+        let generation = routes.read_generation();
+        let previous_generation = std::mem::replace(&mut checks.listed_generation, generation);
+        if generation == previous_generation {
+            return true;
         }
-        self.enforce_routes(now, engine);
-        self.policy.route_generation >= generation || !self.policy.unchecked_flows.is_empty()
+        let subnets = routes.list_changed_subnets(previous_generation, was_silent);
+        if subnets.as_ref().is_some_and(Vec::is_empty) {
+            return true;
+        }
+        let start_cpu_ns = read_cpu_time();
+        let is_affected = |address: SocketAddr| {
+            (subnets.as_ref())
+                .is_none_or(|subnets| subnets.iter().any(|each| each.contains(&address.ip())))
+        };
+        checks.unverified_flows = (engine.list_flows(now).into_iter())
+            .map(|(local_port, remote, origin)| ((local_port, remote), origin))
+            .filter(|(flow, origin)| {
+                is_affected(flow.1)
+                    || origin.socket_remote.is_some_and(is_affected)
+                    || checks.unverified_flows.contains_key(flow)
+            })
+            .collect();
+        checks.verification_ns += read_cpu_time() - start_cpu_ns;
+        true
     }
 
     /// Ends the flows that a new IPsec policy covers.
@@ -256,17 +270,17 @@ impl Streams {
             checks.route_generation = generation;
             checks.unchecked_flows = engine.list_flows(now);
         }
-        let is_conclusive = routes.is_current();
         let mut diverted_flows = FxHashSet::default();
         while let Some((local_port, remote, origin)) = checks.unchecked_flows.pop() {
-            if routes.may_divert_flow(local_port, remote, origin) {
+            let is_diverted = routes.may_divert_flow(local_port, remote, origin);
+            if is_diverted == Some(true) {
                 diverted_flows.insert((local_port, remote));
                 // A listed handshake may have become a flow with other addresses.
                 if origin.is_translated {
                     checks.route_generation = 0;
                 }
             }
-            if is_conclusive {
+            if is_diverted.is_some() {
                 checks.unverified_flows.remove(&(local_port, remote));
                 checks.denied_flows.remove(&(local_port, remote));
             }
@@ -275,11 +289,13 @@ impl Streams {
             }
         }
         revoke_flows(now, engine, &diverted_flows);
-        if checks.unchecked_flows.is_empty() {
-            checks.finished_generation = checks.finished_generation.max(checks.route_generation);
-            if checks.finished_generation >= checks.required_generation {
-                (checks.unverified_flows, checks.denied_flows) = Default::default();
-            }
+        // Every flow has been compared with the latest change, so those that are left have ended.
+        if is_finished(checks)
+            && routes.has_current_rules()
+            && routes.get_generation() == generation
+        {
+            checks.listed_generation = generation;
+            (checks.unverified_flows, checks.denied_flows) = Default::default();
         }
         (checks.slice_at, checks.last_slice_ns) = (None, read_cpu_time() - start_cpu_ns);
         if !is_finished(checks) {

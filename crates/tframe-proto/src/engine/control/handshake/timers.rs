@@ -59,6 +59,7 @@ impl Engine {
             Entry::Closing(_) => path_result.map(drop).map_err(DialFailure::from),
         };
         if let Err(failure) = result
+            && self.keep_late_flow(now, index, failure).is_none()
             && self.extend_dial(now, index, failure).is_none()
         {
             self.fail_handshake(now, index, failure);
@@ -125,7 +126,7 @@ impl Engine {
     /// Gives a dial that has timed out with `failure` more time if its peer may only be slow.
     fn extend_dial(&mut self, now: Nanos, index: u32, failure: DialFailure) -> Option<()> {
         let opening = self.control.handshakes.activate_opening(index)?;
-        let dial = opening.dial?;
+        let dial = (opening.dial).filter(|dial| dial.plan.purpose != DialPurpose::LateFlow)?;
         let is_session = dial.plan.purpose == DialPurpose::Session;
         let dial = OverdueDial {
             peer: dial.peer,
@@ -148,8 +149,7 @@ impl Engine {
     /// Returns the next deadline of `dial` if the delays of other connections explain its timeout.
     fn extend_for_delay(&self, now: Nanos, dial: &OverdueDial) -> Option<Nanos> {
         let delays = &self.group.lock_directory().delays;
-        let deadline =
-            dial.since + (delays.has_late_packets(now)).then(|| delays.get_extension(now))?;
+        let deadline = delays.get_extended_deadline(now, dial.since)?;
         Some(deadline.min(dial.opened_at + HANDSHAKE_TIMEOUT_NS)).filter(|&deadline| now < deadline)
     }
 
