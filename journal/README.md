@@ -2,7 +2,7 @@
 
 One file per design decision: the problem, each option with its numbers, and what failed. Entries describe the code of
 their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per bug, fixed or open, and
-[docs/known-issues.md](../docs/known-issues.md) lists the open ones.
+[The README](../README.md#known-issues) lists the open ones.
 
 ## State and results
 

@@ -1,6 +1,6 @@
 # What remains
 
-The [known issues](../docs/known-issues.md) list the open bugs with their tests. Each bug, fixed or open, has a file in `bugs/`. This page has the rest.
+The [known issues](../README.md#known-issues) list the open bugs with their tests. Each bug, fixed or open, has a file in `bugs/`. This page has the rest.
 
 ## Remainders without a test
 
