@@ -50,10 +50,12 @@ def issue_pair(authority: Authority, config: str = "", key_options: str = KEY_OP
     return [authority.issue_certificate(stem, name, key_options) + config for stem, name in names.items()]
 
 
-def run_tframe(lab: Lab, host: Host, arguments: str, config: str) -> subprocess.CompletedProcess[str]:
+def run_tframe(
+    lab: Lab, host: Host, arguments: str, config: str, wrapper: str = ""
+) -> subprocess.CompletedProcess[str]:
     path = lab.output_directory / "command.toml"
     path.write_text(config)
-    command = [str(lab.cluster.binary), *arguments.split(), "--config", str(path)]
+    command = [*wrapper.split(), str(lab.cluster.binary), *arguments.split(), "--config", str(path)]
     with host.namespace.enter():
         return subprocess.run(command, input="", capture_output=True, text=True, check=False, timeout=60)
 
@@ -157,7 +159,7 @@ def test_client_of_a_restarted_daemon_still_requires_tls(lab: Lab, authority: Au
     stranger = cluster.start_process("stranger", network.hosts[2])
     assert cluster.send_and_wait(stranger, pair.to_server) == UNAUTHENTICATED
     assert cluster.send_and_wait(pair.server, by_address(stranger)) == UNAUTHENTICATED
-    assert "the peer has no certificate" in daemon.log_path.read_text()
+    cluster.wait_until(lambda: "the peer has no certificate" in daemon.log_path.read_text(), 10, "log line")
 
 
 def test_ping_and_doctor_name_the_principal_or_the_cause(lab: Lab, authority: Authority) -> None:
@@ -181,11 +183,12 @@ def test_ping_and_doctor_name_the_principal_or_the_cause(lab: Lab, authority: Au
         findings = [finding for finding in json.loads(result.stdout)["findings"] if finding["check"] == "tls"]
         assert findings[-1]["verdict"] == expected_verdict, findings
         assert expected_detail in findings[-1]["detail"]
-    assert "no trust root has issued" in server.log_path.read_text()
+    lab.cluster.wait_until(lambda: "no trust root has issued" in server.log_path.read_text(), 10, "log line")
 
 
 def test_doctor_names_the_cause_of_each_unusable_certificate(lab: Lab, authority: Authority) -> None:
     host, config = lab.create_network(1).hosts[0], issue_pair(authority)[0]
+    Authority(authority.directory.with_name("other"))
     leaf, name = "-addext basicConstraints=CA:FALSE", f"-addext subjectAltName=URI:{CLIENT}"
 
     def issue_with(stem: str, extensions: str, offset_days: int = 0) -> str:
@@ -198,7 +201,8 @@ def test_doctor_names_the_cause_of_each_unusable_certificate(lab: Lab, authority
         (issue_with("old", f"{leaf} {name}", -31), "expired"),
         (issue_with("early", f"{leaf} {name}", 1), "not valid yet"),
         (config.replace("client.key", "server.key"), "it is not the key of"),
-        (config.replace("root.pem", "server.pem"), "no trust root has issued"),
+        (config.replace("root.pem", "../other/root.pem"), "no trust root has issued"),
+        (config.replace("root.pem", "server.pem"), "no certificate of an authority"),
         (issue_with("authority", name), "basicConstraints=CA:FALSE"),
         (issue_with("nameless", leaf), "no URI or DNS name"),
         (issue_with("ambiguous", f"{leaf} {name},URI:{SERVER}"), "has 2 URIs"),
@@ -299,3 +303,25 @@ def test_private_key_goes_only_to_a_daemon_that_owns_its_directory(lab: Lab, aut
     shutil.chown(directory, "nobody")
     result = run_tframe(lab, host, arguments, config)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize(("mode", "is_accepted"), [(0o1777, False), (0o755, True)])
+def test_private_key_goes_to_an_unmapped_user_only_in_a_directory_that_no_other_can_write(
+    lab: Lab, authority: Authority, mode: int, is_accepted: bool
+) -> None:
+    host = lab.create_network(1).hosts[0]
+    directory = Path(lab.resources.enter_context(tempfile.TemporaryDirectory()))
+    directory.chmod(mode)
+    shutil.chown(directory, 1001 if is_accepted else 1002)
+    binary, socket_path = shutil.copy(lab.cluster.binary, directory), directory / "daemon.sock"
+    capabilities = "+net_raw,+net_admin"
+    command = f"setpriv --reuid=1001 --inh-caps={capabilities} --ambient-caps={capabilities}"
+    lab.start_program(
+        host.namespace, f"{command} {binary} daemon --socket {socket_path}".split(), "daemon.log"
+    )
+    lab.cluster.wait_until(socket_path.is_socket, 10, "socket")
+    config = f'daemon = "{socket_path}"\n{issue_pair(authority)[0]}'
+    arguments = f"pipe --bind {host.address}:7000"
+    result = run_tframe(lab, host, arguments, config, wrapper="unshare --user --map-root-user")
+    assert result.returncode == int(not is_accepted), result.stderr
+    assert is_accepted or "does not get tls.private_key" in result.stderr

@@ -85,20 +85,52 @@ impl TlsAuthenticator {
         self.reload_count.load(Ordering::Relaxed)
     }
 
-    /// Uses `sources` for new connections, unless they are invalid or name another principal.
+    /// Uses `sources` for new connections, unless they are invalid or name another principal. Valid
+    /// roots are adopted even then, so that a removed one is no longer trusted.
     pub fn replace_sources(&self, sources: Arc<PemSources>) -> Result<(), CredentialError> {
+        match self.load_credentials(&sources) {
+            Ok(credentials) => {
+                self.adopt_credentials(credentials, sources);
+                Ok(())
+            }
+            Err(error) => {
+                let (credentials, own_sources) = self.current.lock().clone();
+                if let Ok(Some(credentials)) = credentials.replace_roots(&sources.trust_roots) {
+                    let sources = own_sources.with_roots(sources.trust_roots.clone());
+                    self.adopt_credentials(credentials, sources.into());
+                }
+                Err(error)
+            }
+        }
+    }
+
+    fn load_credentials(&self, sources: &PemSources) -> Result<Credentials, CredentialError> {
         let suite = self.config.cipher.into();
-        let credentials = Credentials::from_pem(&sources, suite, self.clock.clone())?;
+        let credentials = Credentials::from_pem(sources, suite, self.clock.clone())?;
         let (old, new) = (&self.shared.principal, credentials.get_principal());
         if old != new {
             return Err(sources.certificate.build_error(format!(
                 "its principal is {new}, and the endpoint's is {old}; restart the endpoint to change it"
             )));
         }
+        Ok(credentials)
+    }
+
+    fn adopt_credentials(&self, credentials: Credentials, sources: Arc<PemSources>) {
         let mut current = self.current.lock();
         *current = (credentials, sources);
         self.reload_count.fetch_add(1, Ordering::Relaxed);
-        Ok(())
+    }
+
+    /// Returns whether the endpoint's own chain has expired. Like a reload, only the reloader calls it.
+    pub(crate) fn check_own_expiry(&self) -> bool {
+        let (mut credentials, _) = self.get_credentials();
+        if credentials.read_clock() <= credentials.get_valid_until() {
+            return false;
+        }
+        let is_expired = credentials.review_own_chain().is_err();
+        self.current.lock().0 = credentials;
+        is_expired
     }
 
     /// Marks the connections that the engines must replace. After a reload it verifies every peer's

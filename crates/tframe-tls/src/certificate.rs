@@ -1,12 +1,10 @@
-//! What tframe reads from a certificate chain that rustls has verified.
+//! What tframe reads from a certificate chain.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::pki_types::{CertificateDer, UnixTime};
-use x509_cert::Certificate;
-use x509_cert::der::Decode;
-use x509_cert::ext::pkix::SubjectAltName;
-use x509_cert::ext::pkix::name::GeneralName;
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate, X509Version};
 
 use crate::principal::{Principal, PrincipalError};
 
@@ -32,7 +30,8 @@ fn describe_rejection(error: &rustls::CertificateError) -> String {
     use rustls::CertificateError::*;
     match error {
         UnknownIssuer => "no trust root has issued the certificate chain; check the roots, and \
-                          that the intermediate certificates follow the leaf"
+                          that the intermediate certificates follow the leaf and may sign \
+                          certificates (CA:TRUE, and keyCertSign in any keyUsage)"
             .into(),
         BadSignature => "a signature does not match its certificate or its issuer".into(),
         BadEncoding => "a certificate is not valid X.509".into(),
@@ -48,16 +47,46 @@ fn describe_rejection(error: &rustls::CertificateError) -> String {
             Some(webpki::Error::UnsupportedCertVersion) => {
                 "a certificate is not X.509 version 3; issue it with a subjectAltName".into()
             }
+            Some(webpki::Error::NameConstraintViolation) => {
+                "an issuer's name constraints exclude the certificate, or constrain URIs; tframe \
+                 cannot check a constraint on URIs, and refuses every URI under one"
+                    .into()
+            }
             _ => format!("the certificate chain is invalid: {cause}"),
         },
         _ => error.to_string(),
     }
 }
 
-impl From<x509_cert::der::Error> for CertificateError {
-    fn from(_: x509_cert::der::Error) -> Self {
-        Self::Rejected(rustls::CertificateError::BadEncoding)
+const BAD_ENCODING: CertificateError =
+    CertificateError::Rejected(rustls::CertificateError::BadEncoding);
+
+pub(crate) fn parse_certificate(bytes: &[u8]) -> Result<X509Certificate<'_>, CertificateError> {
+    match X509Certificate::from_der(bytes) {
+        Ok(([], certificate)) => Ok(certificate),
+        _ => Err(BAD_ENCODING),
     }
+}
+
+/// Returns whether `certificate` may issue others, by OpenSSL's rule. Without basic constraints,
+/// only a root may, which is of version 1 or has a key usage. webpki ignores the key usage.
+pub(crate) fn is_authority(certificate: &X509Certificate<'_>) -> bool {
+    let (Ok(constraints), Ok(usage)) = (certificate.basic_constraints(), certificate.key_usage())
+    else {
+        return false;
+    };
+    let is_declared = match constraints {
+        Some(constraints) => constraints.value.ca,
+        None => {
+            is_self_issued(certificate)
+                && (certificate.version() == X509Version::V1 || usage.is_some())
+        }
+    };
+    is_declared && usage.is_none_or(|usage| usage.value.key_cert_sign())
+}
+
+pub(crate) fn is_self_issued(certificate: &X509Certificate<'_>) -> bool {
+    certificate.subject().as_raw() == certificate.issuer().as_raw()
 }
 
 /// A chain that was valid when it was last verified.
@@ -78,12 +107,12 @@ impl PeerCertificate {
         is_initiator: bool,
         verified_at: UnixTime,
     ) -> Result<Self, CertificateError> {
-        let certificates = chain.iter().map(|bytes| Certificate::from_der(bytes));
+        let certificates = chain.iter().map(|bytes| parse_certificate(bytes));
         let certificates = certificates.collect::<Result<Vec<_>, _>>()?;
         // One that has already expired was not needed, like a cross-signature of a retired root.
         let valid_until = (certificates.iter())
-            .map(|certificate| certificate.tbs_certificate().validity().not_after)
-            .map(|time| UnixTime::since_unix_epoch(time.to_unix_duration()))
+            .filter_map(|certificate| certificate.validity().not_after.timestamp().try_into().ok())
+            .map(|seconds| UnixTime::since_unix_epoch(Duration::from_secs(seconds)))
             .filter(|&time| time >= verified_at)
             .min();
         Ok(Self {
@@ -106,13 +135,18 @@ impl PeerCertificate {
     }
 }
 
-fn read_principal(leaf: &Certificate) -> Result<Principal, CertificateError> {
-    let extension = leaf.tbs_certificate().get_extension::<SubjectAltName>()?;
+fn read_principal(leaf: &X509Certificate<'_>) -> Result<Principal, CertificateError> {
+    let extension = leaf.subject_alternative_name().map_err(|_| BAD_ENCODING)?;
     let (mut uris, mut dns_names) = (Vec::new(), Vec::new());
-    for name in extension.iter().flat_map(|(_, names)| &names.0) {
+    for name in extension
+        .iter()
+        .flat_map(|names| &names.value.general_names)
+    {
         match name {
-            GeneralName::UniformResourceIdentifier(uri) => uris.push(uri.as_str()),
-            GeneralName::DnsName(name) => dns_names.push(name.as_str()),
+            GeneralName::URI(uri) => uris.push(*uri),
+            GeneralName::DNSName(name) => dns_names.push(*name),
+            // It could hide a second URI.
+            GeneralName::Invalid(..) => return Err(BAD_ENCODING),
             _ => {}
         }
     }

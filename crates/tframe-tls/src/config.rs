@@ -97,8 +97,12 @@ impl TlsConfig {
         Ok(PemSources {
             certificate: PemSource::read_file("tls.certificate", &self.certificate)?,
             private_key: PemSource::read_file("tls.private_key", &self.private_key)?,
-            trust_roots: PemSource::read_file("tls.trust_roots", &self.trust_roots)?,
+            trust_roots: self.read_roots()?,
         })
+    }
+
+    pub(crate) fn read_roots(&self) -> Result<PemSource, CredentialError> {
+        PemSource::read_file("tls.trust_roots", &self.trust_roots)
     }
 
     pub(crate) fn build_policy(&self) -> Policy {

@@ -9,12 +9,13 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate};
 use rustls::sign::{CertifiedKey, SigningKey, SingleCertAndKey};
 use rustls::time_provider::TimeProvider;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ServerConfig};
 use tframe_proto::CipherSuite;
 
 use crate::certificate::{CertificateError, PeerCertificate};
-use crate::pem::{CredentialError, PemSources};
+use crate::pem::{CredentialError, PemSource, PemSources};
 use crate::principal::Principal;
+use crate::roots::parse_roots;
 use crate::trust::Trust;
 
 /// Keeps a certificate's other services from completing a tframe exchange, and the reverse.
@@ -23,16 +24,6 @@ pub(crate) const ALPN_PROTOCOL: &[u8] = b"tframe";
 const MAX_CHAIN_BYTES: usize = 12 << 10;
 
 impl PemSources {
-    fn parse_roots(&self) -> Result<RootCertStore, CredentialError> {
-        let mut roots = RootCertStore::empty();
-        for (number, root) in (1..).zip(self.trust_roots.parse_certificates()?) {
-            roots.add(root).map_err(|_| {
-                (self.trust_roots).build_error(format!("certificate {number} is not valid X.509"))
-            })?;
-        }
-        Ok(roots)
-    }
-
     /// Returns the chain with the certificate of `key` first, wherever a combined file has it.
     fn parse_chain(
         &self,
@@ -67,6 +58,7 @@ impl PemSources {
 #[derive(Clone)]
 pub struct Credentials {
     own_certificate: PeerCertificate,
+    key: Arc<SingleCertAndKey>,
     trust: Arc<Trust>,
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
@@ -87,16 +79,14 @@ impl Credentials {
         let key = sources.load_key(&provider);
         let (chain, roots) = (
             sources.parse_chain(key.as_deref().ok())?,
-            sources.parse_roots()?,
+            parse_roots(&sources.trust_roots)?,
         );
         let trust = Arc::new(Trust::new(roots, &provider));
         let now = read_time(&*clock);
-        let own_certificate = (trust.verify_chain(chain.clone(), true, now))
-            .and_then(|_| trust.verify_chain(chain.clone(), false, now))
-            .map_err(|error| {
-                let roots = sources.trust_roots.get_origin();
-                (sources.certificate).build_error(format!("{error} (verified with {roots})"))
-            })?;
+        let own_certificate = trust.verify_own_chain(&chain, now).map_err(|error| {
+            let roots = sources.trust_roots.get_origin();
+            (sources.certificate).build_error(format!("{error} (verified with {roots})"))
+        })?;
         let key = CertifiedKey::new(chain.to_vec(), key?);
         key.keys_match().map_err(|_| {
             let certificate = sources.certificate.get_origin();
@@ -106,7 +96,47 @@ impl Credentials {
         // A process's first draw gathers entropy for about 40 ms, which must not stall an engine. A
         // failure shows again in each handshake.
         _ = provider.secure_random.fill(&mut [0]);
+        Ok(Self::assemble_parts(
+            own_certificate,
+            key,
+            trust,
+            provider,
+            clock,
+        ))
+    }
 
+    /// Returns this certificate and key with the roots of `source`, which need not accept it, or
+    /// `None` if those are the present roots.
+    pub(crate) fn replace_roots(
+        &self,
+        source: &PemSource,
+    ) -> Result<Option<Self>, CredentialError> {
+        let (roots, provider) = (parse_roots(source)?, self.client.crypto_provider());
+        Ok((!self.trust.has_roots(&roots)).then(|| {
+            Self::assemble_parts(
+                self.own_certificate.clone(),
+                self.key.clone(),
+                Trust::new(roots, provider).into(),
+                provider.clone(),
+                self.client.time_provider.clone(),
+            )
+        }))
+    }
+
+    /// Verifies the own chain again, because the certificate that has expired may not be needed.
+    pub(crate) fn review_own_chain(&mut self) -> Result<(), CertificateError> {
+        let now = self.read_clock();
+        self.own_certificate = (self.trust).verify_own_chain(&self.own_certificate.chain, now)?;
+        Ok(())
+    }
+
+    fn assemble_parts(
+        own_certificate: PeerCertificate,
+        key: Arc<SingleCertAndKey>,
+        trust: Arc<Trust>,
+        provider: Arc<CryptoProvider>,
+        clock: Arc<dyn TimeProvider>,
+    ) -> Self {
         let mut client = ClientConfig::builder_with_details(provider.clone(), clock.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3 suites")
@@ -121,18 +151,19 @@ impl Credentials {
         let mut server = ServerConfig::builder_with_details(provider, clock)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has TLS 1.3 suites")
-            .with_client_cert_verifier(trust.client_verifier.clone())
-            .with_cert_resolver(key);
+            .with_client_cert_verifier(trust.clone())
+            .with_cert_resolver(key.clone());
         server.alpn_protocols = vec![ALPN_PROTOCOL.into()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Ok(Self {
+        Self {
             own_certificate,
+            key,
             trust,
             client: Arc::new(client),
             server: Arc::new(server),
-        })
+        }
     }
 
     /// Returns the principal that peers see.

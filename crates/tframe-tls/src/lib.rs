@@ -23,6 +23,7 @@ mod pem;
 mod policy;
 mod principal;
 mod reload;
+mod roots;
 mod trust;
 
 pub use authenticator::TlsAuthenticator;

@@ -21,7 +21,7 @@ pub struct CredentialError {
 }
 
 /// PEM text, which is zeroized when it is dropped.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct PemSource {
     origin: String,
     text: Zeroizing<Vec<u8>>,
@@ -123,6 +123,17 @@ impl PemSource {
     pub(crate) fn parse_certificates(
         &self,
     ) -> Result<Vec<CertificateDer<'static>>, CredentialError> {
+        // The parser would skip these sections.
+        let has_section =
+            |label: &&str| self.has_text(format!("-----BEGIN {label}-----").as_bytes());
+        if let Some(label) = ["TRUSTED CERTIFICATE", "X509 CERTIFICATE"]
+            .into_iter()
+            .find(has_section)
+        {
+            return Err(self.build_error(format!(
+                "it has a PEM section of type {label}; convert each with `openssl x509 -in FILE`"
+            )));
+        }
         self.parse_sections("it has no PEM section of type CERTIFICATE")
     }
 
@@ -161,4 +172,15 @@ pub struct PemSources {
     pub private_key: PemSource,
     /// The authorities.
     pub trust_roots: PemSource,
+}
+
+impl PemSources {
+    /// Returns this certificate and key with other `trust_roots`.
+    pub(crate) fn with_roots(&self, trust_roots: PemSource) -> Self {
+        Self {
+            certificate: self.certificate.clone(),
+            private_key: self.private_key.clone(),
+            trust_roots,
+        }
+    }
 }

@@ -26,6 +26,7 @@ struct ReloadState {
     /// The last contents that were read or submitted.
     candidate: Option<Arc<PemSources>>,
     error: Option<String>,
+    has_refused_sources: bool,
     has_reported_expiry: bool,
 }
 
@@ -67,14 +68,13 @@ impl Reloader {
     /// same text in two calls first, because a partly written file of roots can be valid.
     pub fn poll(&self) {
         let error = self.reload().err().map(|error| error.to_string());
-        let (credentials, _) = self.authenticator.get_credentials();
-        let is_expired = credentials.read_clock() > credentials.get_valid_until();
+        let is_expired = self.authenticator.check_own_expiry();
         let mut state = self.state.lock();
         let previous_error = std::mem::replace(&mut state.error, error.clone());
         let was_expired = std::mem::replace(&mut state.has_reported_expiry, is_expired);
         drop(state);
         if let Some(cause) = error.filter(|error| Some(error) != previous_error.as_ref()) {
-            tracing::error!(target: "tframe", cause, "cannot reload the TLS credentials; the previous ones stay in use");
+            tracing::error!(target: "tframe", cause, "cannot reload the TLS credentials; the previous certificate and key stay in use, with the latest valid roots");
         }
         if is_expired && !was_expired {
             tracing::error!(target: "tframe", "the TLS certificate has expired; peers refuse this endpoint until it is replaced");
@@ -83,19 +83,36 @@ impl Reloader {
     }
 
     fn reload(&self) -> Result<(), CredentialError> {
-        let mut candidate = self.state.lock().candidate.clone();
-        if self.source == ReloadSource::Files {
-            let sources = self.authenticator.get_config().read_sources()?;
-            if candidate.as_deref() != Some(&sources) {
-                self.submit_sources(sources);
-                candidate = None;
+        let config = self.authenticator.get_config();
+        if self.source == ReloadSource::Submissions {
+            let candidate = self.state.lock().candidate.clone();
+            return candidate.map_or(Ok(()), |sources| self.adopt_sources(sources));
+        }
+        // An unreadable certificate or key must not keep a removed root in use.
+        let (sources, read_result) = match config.read_sources() {
+            Ok(sources) => (Arc::new(sources), Ok(())),
+            Err(error) => {
+                let sources = (self.authenticator.get_sources()).with_roots(config.read_roots()?);
+                (sources.into(), Err(error))
             }
+        };
+        let previous = self.state.lock().candidate.replace(sources.clone());
+        let result = match previous.as_ref() == Some(&sources) {
+            true => self.adopt_sources(sources),
+            false => Ok(()),
+        };
+        read_result.and(result)
+    }
+
+    fn adopt_sources(&self, sources: Arc<PemSources>) -> Result<(), CredentialError> {
+        // Refused sources equal those in use if only their roots are new, and are still an error.
+        let was_refused = self.state.lock().has_refused_sources;
+        if sources == self.authenticator.get_sources() && !was_refused {
+            return Ok(());
         }
-        if let Some(sources) = candidate.filter(|new| *new != self.authenticator.get_sources()) {
-            self.authenticator.replace_sources(sources)?;
-            tracing::info!(target: "tframe", "reloaded the TLS credentials");
-        }
-        Ok(())
+        let result = self.authenticator.replace_sources(sources);
+        self.state.lock().has_refused_sources = result.is_err();
+        result.inspect(|()| tracing::info!(target: "tframe", "reloaded the TLS credentials"))
     }
 }
 

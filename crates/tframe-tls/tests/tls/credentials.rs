@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use rcgen::{BasicConstraints, ExtendedKeyUsagePurpose, IsCa, KeyPair};
+use rcgen::{BasicConstraints, CustomExtension, ExtendedKeyUsagePurpose, IsCa, KeyPair};
 use tframe_tls::{CipherSuite, Credentials, TlsConfig};
 
 use crate::support::{Authority, Clock, INDEX, PemTexts, SEARCH, describe_leaf, get_time};
@@ -55,6 +55,15 @@ fn principal_is_the_only_uri_or_else_the_first_dns_name() {
     ] {
         assert_refused(&authority.issue(names), 2031, "certificate: ", expected);
     }
+}
+
+#[test]
+fn private_extension_may_have_a_long_identifier() {
+    let mut parameters = describe_leaf(&[SEARCH]);
+    let extension = CustomExtension::from_oid_content(&[2, 25, u64::MAX], vec![5, 0]);
+    parameters.custom_extensions.push(extension);
+    let texts = Authority::new("root").issue_with(&parameters, &KeyPair::generate().unwrap());
+    assert_eq!(texts.load().get_principal().as_str(), SEARCH);
 }
 
 #[test]
@@ -153,6 +162,10 @@ fn malformed_and_mismatched_text_is_refused_with_its_origin() {
         (key.clone(), "no PEM section of type CERTIFICATE"),
         (certificate[..200].into(), "partly written"),
         (wrap_bytes("CERTIFICATE"), "not valid X.509"),
+        (
+            valid.trust_roots.clone() + certificate + &wrap_bytes("TRUSTED CERTIFICATE"),
+            "type TRUSTED CERTIFICATE",
+        ),
         (
             " ".repeat(1 << 20) + certificate,
             "larger than 1048576 bytes",

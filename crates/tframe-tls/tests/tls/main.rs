@@ -4,4 +4,5 @@ mod credentials;
 mod exchange;
 mod policy;
 mod reload;
+mod roots;
 mod support;

@@ -4,7 +4,7 @@ use std::fs;
 
 use tframe_tls::{ReloadSource, Reloader, TlsAuthenticator, TlsConfig};
 
-use crate::support::{Authority, Clock, SEARCH};
+use crate::support::{Authority, Clock, INDEX, SEARCH, get_time, run_exchange};
 
 #[test]
 fn files_are_adopted_once_they_are_valid_and_have_been_the_same_twice() {
@@ -37,4 +37,66 @@ fn files_are_adopted_once_they_are_valid_and_have_been_the_same_twice() {
     write_bundle(true);
     assert_eq!(poll_twice(), [(0, false), (1, false)]);
     assert_eq!(poll_twice(), [(1, false); 2]);
+}
+
+#[test]
+fn removed_root_is_not_trusted_whatever_the_state_of_the_certificate_and_key() {
+    let (own_root, other_root) = (Authority::new("own"), Authority::new("other"));
+    let texts = (own_root.issue(&[SEARCH])).add_root(&other_root);
+    let breakages: [&dyn Fn(&TlsConfig); 4] = [
+        &|config| fs::remove_file(&config.certificate).unwrap(),
+        &|config| fs::write(&config.certificate, "partial").unwrap(),
+        &|config| fs::write(&config.private_key, own_root.get_key()).unwrap(),
+        // The remaining root has not issued the certificate.
+        &|_| {},
+    ];
+    for (index, break_files) in breakages.into_iter().enumerate() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut config = TlsConfig::new("certificate", "key", "roots");
+        config.resolve_paths(directory.path());
+        fs::write(&config.certificate, &texts.certificate).unwrap();
+        fs::write(&config.private_key, &texts.private_key).unwrap();
+        fs::write(&config.trust_roots, &texts.trust_roots).unwrap();
+        let authenticator =
+            TlsAuthenticator::new(&config, config.read_sources().unwrap(), Clock::new(2031));
+        let reloader = Reloader::new(authenticator.unwrap(), ReloadSource::Files);
+        let is_trusted = |root: &Authority| {
+            let peer = root.issue(&[INDEX]).add_root(&own_root).load();
+            let (own, _) = reloader.get_authenticator().get_credentials();
+            run_exchange([&peer, &own])[1].authentication.is_some()
+        };
+        let (kept_root, removed_root) = match index {
+            3 => (&other_root, &own_root),
+            _ => (&own_root, &other_root),
+        };
+        assert!(is_trusted(removed_root));
+        break_files(&config);
+        fs::write(&config.trust_roots, &kept_root.root).unwrap();
+        reloader.poll();
+        for _ in 0..3 {
+            reloader.poll();
+            assert!(
+                is_trusted(kept_root) && !is_trusted(removed_root),
+                "{index}"
+            );
+            assert!(reloader.get_error().is_some(), "{index}");
+            assert_eq!(reloader.get_authenticator().get_reload_count(), 1);
+        }
+    }
+}
+
+#[test]
+fn expiry_of_an_unused_certificate_is_not_that_of_the_chain() {
+    let (authority, clock) = (Authority::new("root"), Clock::new(2031));
+    let mut texts = authority.issue(&[SEARCH]);
+    texts.certificate += &authority.create_intermediate(2035).intermediates;
+    let config = TlsConfig::new("", "", "");
+    let authenticator = TlsAuthenticator::new(&config, texts.build_sources(), clock.clone());
+    let reloader = Reloader::new(authenticator.unwrap(), ReloadSource::Submissions);
+    for year in [2036, 2041] {
+        clock.set_seconds(get_time(year).as_secs());
+        reloader.poll();
+        let (credentials, _) = reloader.get_authenticator().get_credentials();
+        assert_eq!(credentials.get_valid_until(), get_time(2040));
+    }
 }

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, SanType,
-    date_time_ymd,
+    BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType, IsCa, KeyPair,
+    SanType, date_time_ymd,
 };
 use tframe_proto::PathSecrets;
 use tframe_tls::{
@@ -58,6 +58,7 @@ pub fn describe_leaf(names: &[&str]) -> CertificateParams {
 
 pub struct Authority {
     issuer: CertifiedIssuer<'static, KeyPair>,
+    name: DistinguishedName,
     pub root: String,
     /// The certificates between a leaf and the root.
     pub intermediates: String,
@@ -77,8 +78,9 @@ impl Authority {
             Self::describe_authority(name, 2050),
             KeyPair::generate().unwrap(),
         );
-        let issuer = CertifiedIssuer::self_signed(parameters, key).unwrap();
+        let issuer = CertifiedIssuer::self_signed(parameters.clone(), key).unwrap();
         Self {
+            name: parameters.distinguished_name,
             root: issuer.pem(),
             intermediates: String::new(),
             issuer,
@@ -86,15 +88,29 @@ impl Authority {
     }
 
     pub fn create_intermediate(&self, end_year: i32) -> Self {
-        let parameters = Self::describe_authority("intermediate", end_year);
-        let issuer =
-            CertifiedIssuer::signed_by(parameters, KeyPair::generate().unwrap(), &self.issuer)
-                .unwrap();
+        self.create_issuer_with(Self::describe_authority("intermediate", end_year))
+    }
+
+    pub fn create_issuer_with(&self, parameters: CertificateParams) -> Self {
+        let key = KeyPair::generate().unwrap();
+        let issuer = CertifiedIssuer::signed_by(parameters.clone(), key, &self.issuer).unwrap();
         Self {
+            name: parameters.distinguished_name,
             root: self.root.clone(),
             intermediates: issuer.pem() + &self.intermediates,
             issuer,
         }
+    }
+
+    pub fn get_key(&self) -> String {
+        self.issuer.key().serialize_pem()
+    }
+
+    /// Returns a root with this issuer's name and key.
+    pub fn create_own_root(&self) -> String {
+        let mut parameters = Self::describe_authority("", 2050);
+        parameters.distinguished_name = self.name.clone();
+        parameters.self_signed(self.issuer.key()).unwrap().pem()
     }
 
     pub fn issue_with(&self, parameters: &CertificateParams, key: &KeyPair) -> PemTexts {

@@ -2,11 +2,13 @@
 //! a file with its own privileges for a client.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tframe_tls::{PemSource, PemSources, TlsAuthenticator, TlsConfig};
 
-use super::control::{ClientMessage, MAX_MESSAGE_BYTES};
+use super::control::{ClientMessage, ControlSocket, MAX_MESSAGE_BYTES};
 
 /// Leaves room for the other fields of a message.
 const MAX_PART_BYTES: usize = MAX_MESSAGE_BYTES - 16;
@@ -19,6 +21,43 @@ struct CredentialRecord {
     settings: Vec<u8>,
     /// The origin and the text of the certificate, the private key and the roots.
     sources: [(String, Vec<u8>); 3],
+}
+
+/// Requires that the listener of `socket`, which is connected to `path`, belongs to root, to this user
+/// or to the owner of the socket's directory. In a directory such as `/tmp`, any user can listen at
+/// `path` while the daemon restarts.
+pub(super) fn check_key_recipient(socket: &ControlSocket, path: &Path) -> io::Result<()> {
+    let (_, user) = tframe_io::get_peer_credentials(socket)?;
+    let directory = path.canonicalize()?.with_file_name("");
+    let metadata = directory.metadata()?;
+    let cause = if has_unmapped_users() && user == read_overflow_user() {
+        // All such users look the same, so only the directory's mode shows who can have listened.
+        if user == metadata.uid() && metadata.mode() & 0o022 == 0 {
+            return Ok(());
+        }
+        format!(
+            "a user outside this user namespace, and others than that user may be able to write to {directory:?}"
+        )
+    } else if [0, rustix::process::geteuid().as_raw(), metadata.uid()].contains(&user) {
+        return Ok(());
+    } else {
+        format!("user {user}, which is not root, this user or the owner of {directory:?}")
+    };
+    Err(io::Error::other(format!(
+        "its listener runs as {cause}, so it does not get tls.private_key"
+    )))
+}
+
+/// Without `/proc`, it assumes so.
+fn has_unmapped_users() -> bool {
+    let map = std::fs::read_to_string("/proc/self/uid_map").unwrap_or_default();
+    !map.split_whitespace().eq(["0", "0", "4294967295"])
+}
+
+/// Returns the ID under which the kernel shows every user that this user namespace does not map.
+fn read_overflow_user() -> u32 {
+    let text = std::fs::read_to_string("/proc/sys/kernel/overflowuid").unwrap_or_default();
+    text.trim().parse().unwrap_or(65534)
 }
 
 /// Returns the messages that carry the current credentials of `authenticator`.
