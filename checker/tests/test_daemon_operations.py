@@ -217,6 +217,7 @@ def test_daemon_logs_a_fallback_with_its_cause(lab: Lab) -> None:
     network = lab.create_network()
     daemon, pair = start_attached_pair(lab, network)
     lab.wait_for_path(pair, lab.select_path(network, "fallback"), 10)
+    lab.cluster.wait_until(lambda: "Fallback" in daemon.log_path.read_text(), 10, "log line")
     prefix, log = re.escape(f"endpoint{{address={pair.client.address}}}:"), daemon.log_path.read_text()
     assert re.search(rf'INFO {prefix} Connected\(Framed\) peer="server"', log), log
     assert re.search(rf'WARN {prefix} Fallback peer="server".* cause=".+"', log), log

@@ -29,13 +29,11 @@ pub struct ConfigOptions {
 }
 
 impl ConfigOptions {
-    /// Like `read_config`. With TLS, it also sends warnings to standard error, because nothing else shows
-    /// a refused peer or a failed reload at once.
+    /// Like `read_config`, and starts the log on standard error.
     pub fn load_config(&self) -> anyhow::Result<Config> {
         let config = self.read_config()?;
-        if config.tls.is_some() {
-            start_logging(LevelFilter::WARN);
-        }
+        collect_warnings(&config);
+        crate::log::start_writer();
         Ok(config)
     }
 
@@ -56,15 +54,11 @@ impl ConfigOptions {
     }
 }
 
-/// Sends the library's log to standard error. Only the first call has an effect.
-pub fn start_logging(max_level: impl Into<LevelFilter>) {
-    _ = tracing_subscriber::fmt()
-        .with_max_level(max_level)
-        .with_target(false)
-        .with_ansi(false)
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false)
-        .try_init();
+/// With TLS, logs the library's warnings, because nothing else shows a refused peer or a failed reload at once.
+pub fn collect_warnings(config: &Config) {
+    if config.tls.is_some() {
+        crate::log::collect_events(LevelFilter::WARN);
+    }
 }
 
 /// Set by the first SIGINT or SIGTERM. A second signal ends the process at once.

@@ -11,6 +11,8 @@ use tframe::{Config, DeviceChoice};
 use tframe_daemon::Daemon;
 use tracing::level_filters::LevelFilter;
 
+use crate::log;
+
 /// How long after the drain timeout the clients may take to read their last outcomes.
 const EXIT_GRACE: Duration = Duration::from_millis(500);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -46,7 +48,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Signals::new([SIGHUP, SIGINT, SIGTERM]).context("cannot install signal handlers")?;
     // Each client takes about 15 descriptors.
     crate::endpoint::raise_descriptor_limit()?;
-    crate::endpoint::start_logging(args.log_level);
+    log::collect_events(args.log_level);
+    log::start_writer();
     let mut addresses = args.address;
     if addresses.is_empty() && config.device == DeviceChoice::Dpdk {
         addresses = tframe_io::exception::list_tap_addresses()?;
@@ -57,7 +60,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     let mut daemon = Daemon::start_with_devices(&args.socket, &config, &addresses)?;
-    eprintln!("tframe daemon: listening on {}", args.socket.display());
+    log::write_line(format_args!(
+        "tframe daemon: listening on {}",
+        args.socket.display()
+    ));
     sd_notify::notify(false, &[sd_notify::NotifyState::Ready])
         .context("cannot write to NOTIFY_SOCKET")?;
     while signals.forever().next() == Some(SIGHUP) {

@@ -7,7 +7,8 @@ use std::task::Waker;
 use anyhow::ensure;
 use tframe_lab::fleet::{self, MergeOptions, RunOptions, WorkloadOptions};
 
-use crate::endpoint::{ConfigOptions, StopFlag};
+use crate::endpoint::{ConfigOptions, StopFlag, collect_warnings};
+use crate::log;
 
 /// Run a load test on many machines, then check its records
 #[derive(clap::Args)]
@@ -98,14 +99,16 @@ fn run_machine(args: RunArgs) -> anyhow::Result<()> {
         port: args.port,
         emulator: args.emulator,
         link_gbps: args.link_gbps,
-        config: args.config.load_config()?,
+        config: args.config.read_config()?,
         workload: args.workload,
     };
-    fleet::run_machine(
-        options,
-        || Ok(StopFlag::install(Waker::noop().clone())?.into_inner()),
-        |line| eprintln!("{line}"),
-    )
+    collect_warnings(&options.config);
+    // A process with several threads cannot enter a user namespace, so these start after that.
+    let start_threads = || {
+        log::start_writer();
+        Ok(StopFlag::install(Waker::noop().clone())?.into_inner())
+    };
+    fleet::run_machine(options, start_threads, log::write_line)
 }
 
 fn print_report(args: &MergeArgs) -> anyhow::Result<()> {

@@ -4,5 +4,6 @@
 mod diagnostics;
 mod errors;
 mod fleet;
+mod log;
 mod pipe;
 mod process;

@@ -104,6 +104,11 @@ impl Pipe {
     }
 
     pub fn read_line(&mut self) -> Option<Value> {
+        (self.read_text()).map(|line| serde_json::from_str(&line).unwrap())
+    }
+
+    /// Returns the next line without parsing it.
+    pub fn read_text(&mut self) -> Option<String> {
         if self.output.buffer().is_empty() {
             let mut descriptors = [PollFd::new(self.output.get_ref(), PollFlags::IN)];
             assert_eq!(
@@ -113,8 +118,7 @@ impl Pipe {
             );
         }
         let mut line = String::new();
-        (self.output.read_line(&mut line).unwrap() > 0)
-            .then(|| serde_json::from_str(&line).unwrap())
+        (self.output.read_line(&mut line).unwrap() > 0).then_some(line)
     }
 
     /// Waits until `min_bytes` of output are unread, and returns how many are.

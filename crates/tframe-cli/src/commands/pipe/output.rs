@@ -130,6 +130,11 @@ impl Output {
         self.buffer.push(b'\n');
     }
 
+    /// Buffers the lines that the log has queued.
+    pub fn push_log_lines(&mut self) {
+        crate::log::take_lines(&mut self.buffer);
+    }
+
     /// Buffers the `received` line of an unconfirmed message.
     pub fn push_message(&mut self, message: Message) {
         let start = self.buffer.len();
