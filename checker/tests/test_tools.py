@@ -154,3 +154,11 @@ def test_fleet_skips_a_phase_that_ends_while_its_endpoint_starts(lab: Lab) -> No
     run_fleet_machine(lab, network, start_s, "--endpoints 3")
     paths = list(lab.output_directory.glob("records/*.tfr"))
     assert len(paths) <= 3, f"an endpoint has a file for the phase that had ended: {paths}"
+
+
+def test_endpoint_binds_under_valgrind(lab: Lab) -> None:
+    host = lab.create_network(1).hosts[0]
+    command = f"valgrind --quiet --tool=none {lab.cluster.binary} pipe --tcp-only --bind {host.address}:7000"
+    with host.namespace.enter():
+        result = subprocess.run(command.split(), input=b"", capture_output=True, check=True, timeout=120)
+    assert json.loads(result.stdout)["event"] == "ready"
