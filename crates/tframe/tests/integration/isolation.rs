@@ -218,6 +218,41 @@ fn slow_poller_transmits_and_reads_between_events() {
     assert!(caller.join().unwrap().iter().all(Result::is_ok));
 }
 
+/// See `journal/bugs/slow-reply-reader-stops-engine.md`.
+#[test]
+fn slow_poller_transmits_and_reads_between_outcomes() {
+    const SEND_COUNT: u64 = 2000;
+    for are_calls in [true, false] {
+        let (network, config) = (MemoryNetwork::new(), Config::default());
+        let mut client = network.bind("192.0.2.1:0", &config).unwrap().remove(0);
+        let server = bind_in_memory(&network, "192.0.2.2:7000", &config);
+        let address = server.get_info().address;
+        let options = SendOptions {
+            tag: 0,
+            timeout_ns: TIMEOUT.as_nanos() as u64,
+        };
+        for _ in 0..SEND_COUNT {
+            match are_calls {
+                true => client.call(address, b"", options).unwrap(),
+                false => client.send(address, b"", options).unwrap(),
+            }
+        }
+        wait_until("every outcome is queued", || {
+            client.poll();
+            while let Some(message) = server.try_recv() {
+                _ = message.is_request().then(|| server.reply(&message, b""));
+            }
+            client.get_status().counters["messages_confirmed"] == SEND_COUNT
+        });
+        client.send(address, b"last", options).unwrap();
+        let has_arrived = (0..SEND_COUNT / 2).any(|_| {
+            client.poll_event();
+            server.recv_timeout(Duration::from_millis(2)).is_some()
+        });
+        assert!(has_arrived, "are_calls = {are_calls}");
+    }
+}
+
 #[test]
 fn busy_serve_yields_to_its_executor() {
     let Pair {
