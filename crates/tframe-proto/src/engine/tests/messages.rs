@@ -271,3 +271,22 @@ fn stray_reset_with_the_expected_sequence_number_costs_no_flow() {
         "journal/bugs/stray-reset-replaces-flow.md"
     );
 }
+
+/// See `journal/bugs/short-waits-behind-one-record-long-messages.md`.
+#[test]
+fn short_message_passes_a_backlog_of_long_ones_that_fit_a_record() {
+    const LONG_COUNT: u64 = 5000;
+    for length in [1025, 1200, 1380, 2000] {
+        let mut pair = Pair::new();
+        pair.send_to(1, 0, 10);
+        pair.run(10 * MILLISECOND);
+        pair.events[1].clear();
+        (1..=LONG_COUNT).for_each(|tag| pair.send_to(1, tag, length));
+        pair.send_to(1, LONG_COUNT + 1, 100);
+        pair.run(200 * MILLISECOND);
+        let payloads = pair.list_payloads(1);
+        assert_eq!(payloads.len() as u64, LONG_COUNT + 1);
+        let index = payloads.iter().position(|payload| payload.len() == 100);
+        assert!(index < Some(64), "length = {length}, index = {index:?}");
+    }
+}
