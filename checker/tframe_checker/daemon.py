@@ -21,7 +21,7 @@ from .record import Incarnation, Record
 
 WITHOUT_CAPABILITIES = ("setpriv", "--bounding-set=-all", "--inh-caps=-all", "--no-new-privs")
 DAEMON_FAULTS = ("kill daemon", "pause daemon")
-INTERFACE_VERSION = 7
+INTERFACE_VERSION = 8
 DPDK_CONFIG = f"""device = "dpdk"
 [dpdk]
 port = "net_af_packet0,iface={HOST_INTERFACE},framecnt=4096"

@@ -139,6 +139,44 @@ fn identifiers_from_before_a_restart_reach_no_other_peer() {
 }
 
 #[test]
+fn loss_of_the_daemon_cancels_the_requests_and_disconnects_the_peers() {
+    let mut host = Host::start();
+    let server = host.bind_endpoint();
+    let mut changes = server.subscribe_to_peers();
+    let (client, _call, request) = start_call(&server);
+    host.daemon = None;
+    wait_until("cancellation", || server.is_cancelled(&request));
+    wait_until("disconnection", || {
+        changes.try_recv().is_ok_and(|change| {
+            change.event == PeerEvent::Disconnected
+                && change.identity.name == client.get_info().name
+        })
+    });
+}
+
+#[test]
+fn loss_of_the_daemon_cancels_only_the_unanswered_requests_of_a_poller() {
+    let mut host = Host::start();
+    let (client, mut server) = (bind_embedded_endpoint(), host.bind_poller());
+    let _calls = [(); 3].map(|()| client.call(server.get_info().address, b"").unwrap());
+    let [answered, abandoned, open] = [(); 3].map(|()| wait_for_message(&mut server).id);
+    server.reply(answered, b"", LONG_OPTIONS).unwrap();
+    server.abandon_request(abandoned);
+    host.daemon = None;
+    let mut cancelled_ids = Vec::new();
+    wait_until("cancellation", || {
+        server.poll();
+        while let Some(event) = server.poll_event() {
+            if let Event::Cancelled(id) = event {
+                cancelled_ids.push(id);
+            }
+        }
+        !cancelled_ids.is_empty()
+    });
+    assert_eq!(cancelled_ids, [open]);
+}
+
+#[test]
 fn receipt_waits_for_the_dequeue_of_an_application_that_polls_rarely() {
     let host = Host::start();
     let (sender, mut receiver) = (host.bind_endpoint(), host.bind_poller());

@@ -36,6 +36,7 @@ const HAS_PRODUCER_OFFSET: usize = 2 * WORD_BYTES;
 const HAS_CONSUMER_OFFSET: usize = 3 * WORD_BYTES;
 const READ_POSITION_OFFSET: usize = 2 * CACHE_LINE_BYTES;
 const WAKE_THRESHOLD_OFFSET: usize = 4 * CACHE_LINE_BYTES;
+const CUTOFF_OFFSET: usize = WAKE_THRESHOLD_OFFSET + WORD_BYTES;
 const BUFFER_OFFSET: usize = 6 * CACHE_LINE_BYTES;
 const MEMORY_BYTES: usize = BUFFER_OFFSET + BUFFER_BYTES as usize + MAX_ENTRY_BYTES;
 /// How far each end prefetches beyond its position.
@@ -388,6 +389,13 @@ impl Producer {
         true
     }
 
+    /// Returns the value of [`Consumer::publish_cutoff`], or 0. If the consumer publishes a later one, its next
+    /// poll sees every entry of an earlier [`publish_entries`](Self::publish_entries), also in another queue.
+    #[inline]
+    pub fn read_cutoff(&self) -> u64 {
+        self.memory.get_word(CUTOFF_OFFSET).load(Ordering::Relaxed)
+    }
+
     /// Returns how many bytes have been pushed.
     #[inline]
     pub fn get_position(&self) -> u64 {
@@ -556,6 +564,15 @@ impl Consumer {
             .get_word(IS_BLOCKED_OFFSET)
             .load(Ordering::Relaxed)
             != 0
+    }
+
+    /// Sets the result of [`Producer::read_cutoff`].
+    pub fn publish_cutoff(&mut self, cutoff: u64) {
+        self.memory
+            .get_word(CUTOFF_OFFSET)
+            .store(cutoff, Ordering::Relaxed);
+        // With the fence in `publish_entries`, the next poll sees the entries or the producer sees `cutoff`.
+        fence(Ordering::SeqCst);
     }
 
     /// Asks for a wake-up at the next publication with at least `urgency`. Returns false if there is

@@ -1,5 +1,5 @@
 //! Checks the queue's own source with loom: entries arrive whole and in order, no access to them races,
-//! and no wake-up is lost.
+//! and no wake-up or cutoff is lost.
 #![allow(unsafe_code)]
 
 #[allow(dead_code, unused_imports)]
@@ -135,9 +135,23 @@ fn check_reuse() {
     thread.join().unwrap();
 }
 
+/// The consumer sees the entry, or the producer the cutoff.
+fn check_cutoff() {
+    let (mut producer, mut consumer) = allocate_queue().unwrap();
+    let thread = loom::thread::spawn(move || {
+        assert!(push_entry(&mut producer, 0));
+        producer.publish_entries(Urgency::Immediate);
+        producer.read_cutoff()
+    });
+    consumer.publish_cutoff(1);
+    let has_entry = consumer.poll_entries();
+    assert!(thread.join().unwrap() == 1 || has_entry);
+}
+
 fn main() {
     let mut model = loom::model::Builder::new();
     model.preemption_bound = Some(2);
     model.check(check_reuse);
     model.check(check_wake_ups);
+    model.check(check_cutoff);
 }

@@ -11,8 +11,6 @@ use crate::record::{
 
 /// A send may reuse a clock reading that is one timer tick old, and a deadline on a peer's clock is an estimate.
 const DEADLINE_TOLERANCE_NS: u64 = 10 * MILLISECOND;
-/// How long a daemon may wait for a core.
-const DAEMON_DELAY_NS: u64 = 50 * MILLISECOND;
 /// Each receiving task of an `Endpoint` can be killed between a dequeue and its record.
 const MAX_UNRECORDED_DEQUEUES: u64 = 2;
 
@@ -245,20 +243,10 @@ impl Safety<'_> {
     }
 
     fn check_call(&self, request: &Message, reply: &Message, rules: &mut Rules) {
-        if let Some(receipt) = reply
-            .outcome
-            .filter(|_| reply.is_successful() && request.get_reason().is_some())
-        {
-            // A daemon confirms a reply before it passes it on, and its client has a timeout of its own.
-            let is_near_timeout = request.get_reason() == Some(Reason::Timeout)
-                && receipt.time_ns + DAEMON_DELAY_NS > request.get_deadline();
-            let is_in_daemon =
-                is_near_timeout || self.history.has_daemon_outage(request, reply.send.time_ns);
-            rules.forbid(
-                "call_failed_but_reply_confirmed",
-                !(self.history.processes[request.send.process].is_attached && is_in_daemon),
-            );
-        }
+        rules.forbid(
+            "call_failed_but_reply_confirmed",
+            reply.is_successful() && request.get_reason().is_some(),
+        );
         if request.is_successful() {
             // The request was submitted before its dequeue, so this is an upper bound on its deadline.
             let deadline = request.dequeue.map_or(u64::MAX, |dequeue| {

@@ -21,6 +21,9 @@ test_back_ends!(
     timeout_ends_the_wait_for_capacity,
     draining_endpoint_makes_nested_calls,
     draining_poller_makes_nested_calls,
+    long_nested_send_precedes_the_last_reply_of_a_drain,
+    repeated_reply_leaves_another_request_open_in_a_drain,
+    long_reply_replaces_a_failed_one_however_late_its_next_poll,
     first_phase_of_a_drain_passes_only_continuations,
 );
 
@@ -173,10 +176,11 @@ fn poll_until_outcome(mut call: Call, mut poll: impl FnMut()) -> Result<Bytes, F
 
 fn abandoned_request_fails_its_call_unless_it_is_answered(back_end: &BackEnd) {
     let (client, mut server) = back_end.connect_to_poller();
-    for expected in [Err(REPLY_FAILURE), Ok(Bytes::from_static(b"reply"))] {
+    let [short_reply, long_reply] = [5, REPLY_BYTES].map(|length| Ok(vec![7; length].into()));
+    for expected in [Err(REPLY_FAILURE), short_reply, long_reply] {
         let call = client.call(server.get_info().address, b"").unwrap();
         let request = wait_for_message(&mut server);
-        if let Ok(reply) = &expected {
+        if let Ok::<&Bytes, _>(reply) = expected.as_ref() {
             (server.reply(request.id, reply, SendOptions::default())).unwrap();
         }
         server.abandon_request(request.id);
@@ -184,7 +188,29 @@ fn abandoned_request_fails_its_call_unless_it_is_answered(back_end: &BackEnd) {
             poll_until_outcome(call, || _ = server.wait(Some(Duration::from_millis(1)))),
             expected
         );
+        if expected.is_ok() {
+            assert!(matches!(
+                wait_for_event(&mut server),
+                Event::Confirmed { .. }
+            ));
+        }
     }
+}
+
+fn long_reply_replaces_a_failed_one_however_late_its_next_poll(back_end: &BackEnd) {
+    let (client, mut server) = back_end.connect_to_poller();
+    let limit = server.get_config().limits.max_message_bytes;
+    let (payload, options) = (vec![7; limit + 1], SendOptions::default());
+    let call = client.call(server.get_info().address, b"").unwrap();
+    let request = wait_for_message(&mut server).id;
+    server.reply(request, &payload[..], options).unwrap_err();
+    server
+        .reply(request, &payload[..REPLY_BYTES], options)
+        .unwrap();
+    server.flush();
+    sleep(Duration::from_millis(60));
+    let outcome = poll_until_outcome(call, || _ = server.wait(Some(Duration::from_millis(1))));
+    assert_eq!(outcome.map(|reply| reply.len()), Ok(REPLY_BYTES));
 }
 
 struct PanickingEcho;
@@ -350,6 +376,40 @@ fn draining_poller_makes_nested_calls(back_end: &BackEnd) {
         _ = coordinator.wait(Some(Duration::from_millis(1)))
     });
     assert_eq!(outcome.unwrap(), "part");
+}
+
+fn long_nested_send_precedes_the_last_reply_of_a_drain(back_end: &BackEnd) {
+    let (client, mut server) = back_end.connect_to_poller();
+    let (store, options) = (back_end.bind_endpoint(), SendOptions::default());
+    let mut changes = client.subscribe_to_peers();
+    let call = client.call(server.get_info().address, b"").unwrap();
+    let request = wait_for_message(&mut server);
+    server.shut_down(TIMEOUT);
+    while !(changes.try_recv()).is_ok_and(|change| change.event == PeerEvent::Closing) {
+        server.wait(Some(Duration::from_millis(1)));
+    }
+    (server.send(store.get_info().address, &vec![7; REPLY_BYTES][..], options)).unwrap();
+    server.reply(request.id, b"reply", options).unwrap();
+    // An attached poller copies only a part of the send, and its engine finishes with the caller.
+    server.flush();
+    sleep(Duration::from_millis(60));
+    let reader = std::thread::spawn(move || (store.recv_timeout(TIMEOUT).is_some(), store));
+    for _ in 0..2 {
+        let event = wait_for_event(&mut server);
+        assert!(matches!(event, Event::Confirmed { .. }), "{event:?}");
+    }
+    assert!(reader.join().unwrap().0);
+    assert_eq!(call.wait().unwrap(), "reply");
+}
+
+fn repeated_reply_leaves_another_request_open_in_a_drain(back_end: &BackEnd) {
+    let (client, mut server) = back_end.connect_to_poller();
+    let (store, options) = (back_end.bind_endpoint(), SendOptions::default());
+    let _calls = [(); 2].map(|()| client.call(server.get_info().address, b"").unwrap());
+    let [answered, _open] = [(); 2].map(|()| wait_for_message(&mut server).id);
+    server.shut_down(TIMEOUT);
+    (0..2).for_each(|_| server.reply(answered, b"", options).unwrap());
+    assert_eq!(server.send(store.get_info().address, b"", options), Ok(()));
 }
 
 fn first_phase_of_a_drain_passes_only_continuations(back_end: &BackEnd) {

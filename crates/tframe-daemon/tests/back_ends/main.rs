@@ -12,6 +12,7 @@ use tframe::{
     MessageView, Nanos, Poller, SendOptions, read_clock,
 };
 use tframe_daemon::Daemon;
+use tframe_tls::{Issuer, KeyType};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -117,6 +118,7 @@ macro_rules! test_back_ends {
 
 // After the macro, which it uses.
 mod calls;
+mod readers;
 
 test_back_ends!(
     receipts_of_a_batch_leave_after_its_return,
@@ -133,6 +135,7 @@ test_back_ends!(
     status_counts_each_refusal,
     status_counts_a_reply_that_is_read_late_once,
     long_request_never_follows_its_cancellation,
+    sender_with_the_longest_principal_has_its_message_requeued,
 );
 
 fn is_pending(future: &mut (impl Future + Unpin)) -> bool {
@@ -538,6 +541,39 @@ fn long_request_never_follows_its_cancellation(back_end: &BackEnd) {
     }
     let _receipt = caller.send(address, &[1; 2000]).unwrap();
     while wait_for_message(&mut server).data[0] != 1 {}
+}
+
+fn sender_with_the_longest_principal_has_its_message_requeued(back_end: &BackEnd) {
+    let issuer = Issuer::new(KeyType::P256);
+    let [
+        (sender, principal, _sender_files),
+        (mut receiver, _, _receiver_files),
+    ] = ["a", "b"].map(|suffix| {
+        let principal = format!("{:x<254}{suffix}", "spiffe://example.org/");
+        let directory = tempfile::tempdir().unwrap();
+        let config = Config {
+            name: Some(principal.clone()),
+            tls: Some(issuer.write_files(&principal, directory.path()).unwrap()),
+            ..Config::default()
+        };
+        (back_end.bind_poller_with(config), principal, directory)
+    });
+    let sender = Endpoint::start(vec![sender]).unwrap().with_timeout(TIMEOUT);
+    let receipt = (sender.send(receiver.get_info().address, &[7; 1024])).unwrap();
+    let message = loop {
+        match receiver.poll_event_deferred() {
+            Some(Event::Message(message)) => break message,
+            Some(_) => {}
+            None => assert!(receiver.wait(Some(TIMEOUT))),
+        }
+    };
+    receiver.requeue(message);
+    // The endpoint requeues it again at the end of its lease.
+    let receiver = Endpoint::start(vec![receiver]).unwrap();
+    sleep(Duration::from_nanos(2 * tframe_proto::LEASE_NS));
+    let message = receiver.recv_timeout(TIMEOUT).unwrap();
+    assert_eq!(message.from.principal, Some(principal));
+    receipt.wait().unwrap();
 }
 
 #[test]

@@ -35,6 +35,11 @@ impl BulkSender {
         self.unsent_bytes
     }
 
+    /// Returns how many payloads of the last `copy_payloads` are not wholly in the queue.
+    pub(super) fn get_unsent_count(&self) -> usize {
+        self.payloads.len()
+    }
+
     /// Copies a batch of the long payloads of `records` to the queue, and returns whether any fitted.
     #[inline]
     pub(super) fn copy_payloads(&mut self, records: &mut Sender<impl BorshSerialize>) -> bool {
@@ -96,6 +101,11 @@ impl<T> BulkReceiver<T> {
         self.waiting
             .front()
             .is_some_and(|(_, length)| *length == 0 || self.queue.poll_entries())
+    }
+
+    /// Like [`has_input`](Self::has_input), for the entries that its last call has found.
+    pub(super) fn has_available_input(&self) -> bool {
+        !self.waiting.is_empty() && self.queue.has_available_entries()
     }
 
     /// Copies a batch of entries, and passes each record that they complete to `handle_record`.

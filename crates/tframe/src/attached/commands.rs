@@ -8,9 +8,9 @@ use tframe_io::queue::{Consumer, CorruptQueue, Producer, QueueMemory};
 use tframe_proto::{Engine, Limits, MessageKind, Nanos};
 
 use super::bulk::{BulkReceiver, BulkSender};
+use super::order::CommandOrder;
 use crate::interface::{
-    Adapter, Body, Command, Content, MAX_NAME_BYTES, Operation, Receiver, Reporter, Sender,
-    read_record,
+    Adapter, Body, Command, Content, Operation, Receiver, Reporter, Sender, read_record,
 };
 
 /// The cost of the commands that one call applies, after which other clients have their turn.
@@ -63,6 +63,7 @@ impl Drop for RequeuedPayload {
 pub(super) struct ClientQueues {
     pub(super) adapter: Adapter,
     long_commands: BulkReceiver<Command>,
+    order: CommandOrder,
     long_completions: BulkSender,
     limits: Limits,
     /// See [`RequeuedPayload`].
@@ -70,17 +71,17 @@ pub(super) struct ClientQueues {
 }
 
 impl ClientQueues {
-    pub(super) fn new(memories: [QueueMemory; 4], limits: Limits) -> Self {
+    pub(super) fn new(memories: [QueueMemory; 4], limits: Limits, engine: &mut Engine) -> Self {
         let [commands, long_commands, completions, long_completions] = memories;
         let mut adapter = Adapter::new(
             Receiver::new(Consumer::new(commands)),
             Sender::new(Producer::new(completions)),
         );
-
-        adapter.reporter.expect_copies();
+        adapter.reporter.expect_other_process(engine);
         Self {
             adapter,
             long_commands: BulkReceiver::new(long_commands),
+            order: CommandOrder::default(),
             long_completions: BulkSender::new(long_completions),
             limits,
             requeued_bytes: Arc::default(),
@@ -100,12 +101,15 @@ impl ClientQueues {
 
     #[inline]
     pub(super) fn has_input(&mut self) -> bool {
-        !self.is_full() && (self.has_records() || self.long_commands.has_input())
+        !self.is_full()
+            && (self.has_records()
+                || self.long_commands.has_input()
+                || self.order.has_ready_commands())
     }
 
     #[inline]
     fn has_records(&mut self) -> bool {
-        self.long_commands.get_waiting_count() < MAX_WAITING_COMMANDS
+        self.order.count_commands() < MAX_WAITING_COMMANDS
             && self.adapter.commands.queue.poll_entries()
     }
 
@@ -115,74 +119,69 @@ impl ClientQueues {
         now: Nanos,
         engine: &mut Engine,
     ) -> Result<(), CorruptQueue> {
-        let Adapter { commands, reporter } = &mut self.adapter;
-        let mut cost = 0;
-        while cost < BATCH_COST
-            && self.long_commands.get_waiting_count() < MAX_WAITING_COMMANDS
-            && let Some((command, content)) = read_record(&mut commands.queue)?
-        {
-            cost += match command {
-                Command::Cancel(..)
-                | Command::AwaitReply(..)
-                | Command::SetSenderBlocked(..)
-                | Command::Connect(_)
-                | Command::RestoreDialled { .. } => SEARCH_COST,
-                Command::SetForcedTcp(..)
-                | Command::ReconnectAll
-                | Command::BeginDrain
-                | Command::AnswerDrain
-                | Command::ShutDown { .. } => BATCH_COST,
-                _ => 1,
-            };
-            let has_waiting = self.long_commands.get_waiting_count() > 0;
-            match (content, &command) {
-                (Content::Long(length), _) if length > self.limits.max_message_bytes => {
-                    return Err(CorruptQueue);
-                }
-                (Content::Long(length), _) => self.long_commands.expect_payload(command, length),
-                // These must follow the earlier submissions.
-                (_, Command::ShutDown { .. } | Command::AnswerDrain | Command::AwaitReply(..))
-                    if has_waiting =>
-                {
-                    self.long_commands.expect_payload(command, 0)
-                }
-                (_, Command::Cancel(target, tag)) if has_waiting => {
-                    engine.cancel_submission(now, target.as_destination(), *tag);
-                    self.long_commands.expect_payload(command, 0);
-                }
-                (Content::Inline(bytes), _) => apply_command(
-                    now,
-                    engine,
-                    reporter,
-                    &self.limits,
-                    command,
-                    Body::Inline(bytes),
-                )?,
-            }
+        if !self.order.has_ready_commands() {
+            self.read_records(now, engine)?;
+            self.receive_payloads()?;
         }
-        commands.queue.release_entries();
-        if self.long_commands.has_input() {
-            self.long_commands
-                .receive_payloads(|command, mut payload| {
-                    if matches!(command, Command::Requeue(..)) {
-                        payload = RequeuedPayload::charge_bytes(
-                            payload,
-                            &self.requeued_bytes,
-                            &self.limits,
-                        )?;
-                    }
-                    apply_command(
-                        now,
-                        engine,
-                        reporter,
-                        &self.limits,
-                        command,
-                        Body::Buffer(payload),
-                    )
-                })?;
+        let (reporter, mut cost) = (&mut self.adapter.reporter, 0);
+        while cost < BATCH_COST
+            && let Some((command, payload)) = self.order.pop_ready_command()
+        {
+            cost += get_cost(&command);
+            let body = Body::Buffer(payload);
+            apply_command(now, engine, reporter, &self.limits, command, body)?;
         }
         reporter.finish_commands(now, engine);
         Ok(())
+    }
+
+    /// Reads a batch of commands, and applies those that wait for nothing.
+    #[inline]
+    fn read_records(&mut self, now: Nanos, engine: &mut Engine) -> Result<(), CorruptQueue> {
+        let (Adapter { commands, reporter }, mut cost) = (&mut self.adapter, 0);
+        while cost < BATCH_COST
+            && self.order.count_commands() < MAX_WAITING_COMMANDS
+            && let Some((command, content)) = read_record(&mut commands.queue)?
+        {
+            cost += get_cost(&command);
+            match content {
+                Content::Long(length) if length > self.limits.max_message_bytes => {
+                    return Err(CorruptQueue);
+                }
+                Content::Long(length) => {
+                    self.order.add_long_command(&command);
+                    self.long_commands.expect_payload(command, length);
+                }
+                Content::Inline(bytes) => {
+                    if let Some(command) = self.order.defer_command(command, bytes) {
+                        let body = Body::Inline(bytes);
+                        apply_command(now, engine, reporter, &self.limits, command, body)?;
+                    }
+                }
+            }
+        }
+        commands.queue.release_entries();
+        Ok(())
+    }
+
+    #[inline]
+    fn receive_payloads(&mut self) -> Result<(), CorruptQueue> {
+        if !self.long_commands.has_input() {
+            return Ok(());
+        }
+        self.long_commands.receive_payloads(|command, mut payload| {
+            if matches!(command, Command::Requeue(_)) {
+                payload =
+                    RequeuedPayload::charge_bytes(payload, &self.requeued_bytes, &self.limits)?;
+            }
+            self.order.complete_command(command, payload);
+            Ok(())
+        })
+    }
+
+    /// Returns whether commands have been read and not applied.
+    pub(super) fn has_waiting_commands(&self) -> bool {
+        self.order.count_commands() > 0
     }
 
     /// Returns whether long payloads have advanced, and whether the client must be woken.
@@ -195,6 +194,18 @@ impl ClientQueues {
         )
     }
 
+    /// Confirms the replies that the client is certain to read. It directly follows
+    /// [`publish_completions`](Self::publish_completions).
+    #[inline]
+    pub(super) fn confirm_replies(&mut self, now: Nanos, engine: &mut Engine) {
+        let reporter = &mut self.adapter.reporter;
+        let completions = &reporter.completions;
+        let published = completions.get_written_progress(self.long_completions.get_unsent_count());
+        if let Some(receipts) = &mut reporter.reply_receipts {
+            receipts.confirm_replies(now, engine, published, completions.read_cutoff());
+        }
+    }
+
     /// Asks the client for a wake-up. Check [`has_input`](Self::has_input) afterwards.
     pub(super) fn begin_wait(&mut self) {
         self.long_commands
@@ -204,6 +215,23 @@ impl ClientQueues {
     pub(super) fn end_wait(&mut self) {
         self.long_commands
             .end_wait(&mut self.adapter.commands.queue);
+    }
+}
+
+#[inline(always)]
+fn get_cost(command: &Command) -> usize {
+    match command {
+        Command::Cancel(..)
+        | Command::AwaitReply(..)
+        | Command::SetSenderBlocked(..)
+        | Command::Connect(_)
+        | Command::RestoreDialled { .. } => SEARCH_COST,
+        Command::SetForcedTcp(..)
+        | Command::ReconnectAll
+        | Command::BeginDrain
+        | Command::AnswerDrain
+        | Command::ShutDown { .. } => BATCH_COST,
+        _ => 1,
     }
 }
 
@@ -227,14 +255,18 @@ fn apply_command(
         | Command::Renew(id)
         | Command::AbandonRequest(id)
         | Command::ReportOversizedReply(id) => !engine.is_forged(*id),
-        Command::Requeue(header, sender) => {
+        Command::Requeue(header) => {
             let (short_messages, _) = engine.get_receive_usage();
             !engine.is_forged(header.id)
                 && !header.id.is_reply()
                 && !matches!(header.kind, MessageKind::Reply { .. })
-                && sender.name.len() <= MAX_NAME_BYTES
                 && short_messages / 2
                     <= limits.receive_short_messages + limits.short_messages + MAX_WAITING_COMMANDS
+        }
+        // The client admits a send while it has an open request. The reply to that can overtake the send.
+        Command::ShutDown { .. } => {
+            engine.delegate_drain_admission();
+            true
         }
         _ => true,
     };

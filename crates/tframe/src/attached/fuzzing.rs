@@ -79,9 +79,10 @@ fn build_command(step: &Step, now: u64, target: Target, header: Option<MessageHe
             length: tag as u32,
             is_confirmed: flag,
         },
-        (3, Some(header)) => Command::Requeue(header, Default::default()),
+        (3, Some(header)) => Command::Requeue(header),
         (4, _) if flag => Command::ReleaseReply((tag << 8) as u32),
         (4, _) => Command::AwaitReply(target, tag),
+        (5, Some(header)) if flag => Command::AbandonRequest(header.id),
         (5, Some(header)) => Command::Confirm(header.id),
         (6, Some(header)) => Command::SetSenderBlocked(header.id, flag),
         (7, Some(header)) => Command::ReportOversizedReply(header.id),
@@ -111,7 +112,7 @@ pub fn check_client_memory(mut input: &[u8]) -> usize {
     let [commands, payloads, completions, _] = map_files();
     let [mut commands, mut payloads] = [commands, payloads].map(Producer::new);
     let mut completions = Consumer::new(completions);
-    let mut queues = ClientQueues::new(map_files(), Limits::default());
+    let mut queues = ClientQueues::new(map_files(), Limits::default(), &mut engine);
     let (mut now, mut headers) = (engine.get_ready_time(), Vec::new());
     let mut streams = OwnStreams::default();
     while let Ok(step) = Step::deserialize(&mut input) {
@@ -147,6 +148,7 @@ pub fn check_client_memory(mut input: &[u8]) -> usize {
             queues.adapter.reporter.report_renewals(now, &mut engine);
         }
         queues.publish_completions();
+        queues.confirm_replies(now, &mut engine);
         completions.poll_entries();
         while let Some((completion, _)) =
             read_record(&mut completions).expect("completions are valid")
@@ -207,11 +209,11 @@ mod tests {
             receive_long_bytes: 64 << 20,
             ..Limits::default()
         };
-        let mut queues = ClientQueues::new(map_queues(&files).unwrap(), limits);
+        let mut queues = ClientQueues::new(map_queues(&files).unwrap(), limits, &mut engine);
         // The lease has ended, so the engine holds each copy.
         let (now, payload) = (header.valid_until + 1, Bytes::from(vec![0; 4 << 20]));
         let accepted_count = (0..60).position(|_| {
-            let command = Command::Requeue(header, Default::default());
+            let command = Command::Requeue(header);
             commands.push_with_payload(command, Payload::Shared(&payload));
             while payloads.copy_payloads(&mut commands) {
                 payloads.flush(&mut commands);

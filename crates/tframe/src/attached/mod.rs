@@ -12,8 +12,10 @@ mod forced_peers;
 mod fuzzing;
 mod handshake;
 mod hosted;
+mod order;
 mod outage;
 mod poller;
+mod requests;
 mod sends;
 mod status;
 #[cfg(test)]

@@ -12,8 +12,6 @@ use crate::sends::{Charge, SendEntry, SendTable};
 
 /// How long after a deadline the daemon's more exact outcome is awaited: about one timer tick.
 const OUTCOME_GRACE_NS: Nanos = 2_000_000;
-/// A confirmed reply fails its call only if its copy stalls for this long, and the timeout has passed.
-const COPY_TIMEOUT_NS: Nanos = 200_000_000;
 /// The interval between scans is this, plus ten times the cost of a scan.
 const MIN_SCAN_INTERVAL_NS: Nanos = 1_000_000;
 const SCAN_INTERVAL_PER_SEND_NS: Nanos = 30;
@@ -28,7 +26,7 @@ pub(super) enum SendState {
     Submitted,
     /// A draining engine has it as a fail-fast send. If it reaches no peer, it is `Unsent` again.
     Released(Box<(Operation, bool, Bytes)>),
-    /// A call whose long reply the daemon has confirmed, and is passing on.
+    /// A call whose long reply the daemon is passing on. That has no receipt yet.
     Copying,
     /// The application has been told of the timeout. The send keeps its charge while the daemon has it.
     Expired,
@@ -69,8 +67,6 @@ struct TagIndex {
 pub(super) struct OpenSends {
     pub(super) table: SendTable<OpenSend>,
     scan_at: Nanos,
-    /// No `Copying` call expires before this time.
-    copy_deadline: Nanos,
     /// How many sends are `Expired`.
     expired_count: usize,
     /// Whether sends are `Unsent` until the daemon has released those.
@@ -90,7 +86,6 @@ impl OpenSends {
             table: SendTable::new(limits),
             scan_at: Nanos::MAX,
             expired_count: 0,
-            copy_deadline: 0,
             has_deferred: false,
             tag_index: None,
             awaited_names: FxHashMap::default(),
@@ -224,12 +219,7 @@ impl OpenSends {
             && !matches!(send.state, SendState::Expired)
         {
             send.state = SendState::Copying;
-            self.record_copy_progress();
         }
-    }
-
-    pub(super) fn record_copy_progress(&mut self) {
-        self.copy_deadline = crate::read_clock() + COPY_TIMEOUT_NS;
     }
 
     /// Removes a send at the daemon's outcome. Returns the application's tag unless it has an outcome already.
@@ -294,6 +284,11 @@ impl OpenSends {
         self.scan_at
     }
 
+    /// Returns the latest deadline of a submitted send that expires at `now`.
+    pub(super) fn compute_cutoff(now: Nanos) -> Nanos {
+        now.saturating_sub(OUTCOME_GRACE_NS)
+    }
+
     pub(super) fn expire_sends(&mut self, now: Nanos) -> Vec<Event> {
         let mut failures = self.fail_sends(FailureReason::Timeout, |entry| {
             entry.state.is_unsent() && now >= entry.state.deadline
@@ -301,11 +296,8 @@ impl OpenSends {
         let (mut next_expiry_time, mut interval_ns) = (Nanos::MAX, MIN_SCAN_INTERVAL_NS);
         for SendEntry { state: send, .. } in self.table.iter_mut() {
             interval_ns += SCAN_INTERVAL_PER_SEND_NS;
-            let mut expiry_time = send.deadline.saturating_add(OUTCOME_GRACE_NS);
-            if matches!(send.state, SendState::Copying) {
-                expiry_time = expiry_time.max(self.copy_deadline);
-            }
-            if now < expiry_time {
+            if send.deadline > Self::compute_cutoff(now) {
+                let expiry_time = send.deadline.saturating_add(OUTCOME_GRACE_NS);
                 next_expiry_time = next_expiry_time.min(expiry_time);
             } else if let Some(failure) = send.build_failure(FailureReason::Timeout) {
                 failures.push(failure);

@@ -177,7 +177,7 @@ impl Inbox {
             self.renewal_deadline = now + RENEWAL_TIMEOUT_NS;
         }
         commands.push_with_payload(
-            Command::Requeue(message.header, message.from),
+            Command::Requeue(message.header),
             Payload::Shared(&message.data),
         );
     }

@@ -7,6 +7,7 @@
 
 mod adapter;
 mod queue;
+mod receipts;
 mod records;
 mod renewals;
 mod shards;
@@ -14,10 +15,9 @@ mod window;
 
 pub(crate) use self::adapter::{Adapter, Reporter};
 pub(crate) use self::queue::{
-    Body, Content, Receiver, Sender, create_queue, create_small_queue, read_record,
+    Body, Content, Progress, Receiver, Sender, create_queue, create_small_queue, read_record,
 };
 pub(crate) use self::records::{
-    Command, Completion, MAX_NAME_BYTES, MessageHeader, Notice, Operation, Target, read_address,
-    write_address,
+    Command, Completion, MessageHeader, Notice, Operation, Target, read_address, write_address,
 };
 pub(crate) use self::shards::{SHARD_COUNT, ShardQueue, TAG_INDEX_BITS, compute_tag_prefix};

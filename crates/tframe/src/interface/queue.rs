@@ -74,12 +74,29 @@ fn connect_ends<T>((producer, consumer): (Producer, Consumer)) -> (Sender<T>, Re
     (sender, receiver)
 }
 
+/// A position in a [`Sender`]'s output. It counts only what can wait outside the queue.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Progress {
+    /// Records that found the queue full.
+    pub(crate) overflow_count: u64,
+    /// Long payloads.
+    pub(crate) buffer_count: u64,
+}
+
+impl Progress {
+    #[inline]
+    pub(super) fn covers(self, other: Self) -> bool {
+        self.overflow_count >= other.overflow_count && self.buffer_count >= other.buffer_count
+    }
+}
+
 /// The writing end, which never waits or refuses. The send and receive limits bound what it holds.
 pub(crate) struct Sender<T> {
     queue: Producer,
     buffers: BufferTable,
     /// Entries that found the queue full.
     overflow: VecDeque<Vec<u8>>,
+    pushed: Progress,
     /// While present, it takes the records in place of the queue, for a reader on the same thread.
     pub(crate) bypass: Option<(VecDeque<(T, Bytes)>, Arena)>,
     record_type: PhantomData<T>,
@@ -91,6 +108,7 @@ impl<T> Sender<T> {
             queue,
             buffers: BufferTable::default(),
             overflow: VecDeque::new(),
+            pushed: Progress::default(),
             bypass: None,
             record_type: PhantomData,
         }
@@ -100,6 +118,27 @@ impl<T> Sender<T> {
     #[inline]
     pub(crate) fn take_buffer(&mut self) -> Option<Bytes> {
         self.buffers.lock().pop_front()
+    }
+
+    /// Returns the position after the last record.
+    #[inline]
+    pub(crate) fn get_pushed_progress(&self) -> Progress {
+        self.pushed
+    }
+
+    /// Returns how far the records are in the queue, without the last `unsent_buffer_count` long payloads.
+    #[inline]
+    pub(crate) fn get_written_progress(&self, unsent_buffer_count: usize) -> Progress {
+        Progress {
+            overflow_count: self.pushed.overflow_count - self.overflow.len() as u64,
+            buffer_count: self.pushed.buffer_count - unsent_buffer_count as u64,
+        }
+    }
+
+    /// See [`Producer::read_cutoff`].
+    #[inline]
+    pub(crate) fn read_cutoff(&self) -> u64 {
+        self.queue.read_cutoff()
     }
 
     /// Returns whether records wait for room in the queue.
@@ -129,6 +168,7 @@ impl<T: BorshSerialize> Sender<T> {
             bytes if bytes.len() <= SHORT_MESSAGE_BYTES => (INLINE_MARKER, bytes),
             bytes => {
                 self.buffers.lock().push_back(payload.to_bytes());
+                self.pushed.buffer_count += 1;
                 (bytes.len() as u32, &[][..])
             }
         };
@@ -145,6 +185,7 @@ impl<T: BorshSerialize> Sender<T> {
             entry.extend_from_slice(inline_bytes);
             entry.shrink_to_fit();
             self.overflow.push_back(entry);
+            self.pushed.overflow_count += 1;
         }
     }
 

@@ -321,7 +321,9 @@ impl Engine {
                 .send_budget
                 .release(ticket.and_then(|ticket| ticket.charge));
             self.counters.messages_delivered += 1;
-            if ticket.is_some() || !handler.defers_receipts() {
+            if ticket.is_some() {
+                subflow.take_reply(now, id, self.delivery.defers_reply_receipts);
+            } else if !handler.defers_receipts() {
                 (subflow.session).confirm_message(now, number, id.receipt_policy);
             }
             handler.handle_message(MessageView {

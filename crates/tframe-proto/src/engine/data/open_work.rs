@@ -9,7 +9,9 @@ use crate::{MessageId, Nanos};
 impl Subflow {
     /// Returns whether either side may still wait for the outcome of a message or a call.
     pub fn has_open_work(&self, now: Nanos) -> bool {
-        self.session.has_open_messages(now) || !self.held.is_empty()
+        self.session.has_open_messages(now)
+            || !self.held.is_empty()
+            || (now < self.deferred_reply_deadline && self.session.has_unconfirmed_messages())
     }
 
     /// Returns whether closing the path would interrupt nothing.
@@ -104,7 +106,7 @@ impl Subflow {
 
     /// Stops waiting for a peer that has closed in order or is gone.
     pub fn abandon_peer(&mut self) {
-        self.is_interrupted = false;
+        (self.is_interrupted, self.deferred_reply_deadline) = (false, 0);
         self.session.abandon_received_messages();
     }
 }

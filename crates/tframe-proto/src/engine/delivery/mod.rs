@@ -19,6 +19,8 @@ pub(super) struct DeliveryQueue {
     pub receive_budget: ReceiveBudget,
     /// See `Engine::set_accepts_delay`.
     pub accepts_delay: bool,
+    /// See `Engine::defer_reply_receipts`.
+    pub defers_reply_receipts: bool,
     /// Whether a dequeued cancellation may have passed its request in the queue.
     may_have_cancelled_requests: bool,
 }
@@ -27,6 +29,7 @@ impl DeliveryQueue {
     pub fn new(engine_index: usize, config: &Config, replies: ReplyBudget) -> Self {
         Self {
             accepts_delay: false,
+            defers_reply_receipts: false,
             may_have_cancelled_requests: false,
             events: events::EventQueues::new(engine_index),
             lending: events::LendingPeriod::default(),

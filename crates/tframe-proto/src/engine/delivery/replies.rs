@@ -102,7 +102,7 @@ impl Engine {
         data: Bytes,
     ) {
         if let Some(subflow) = self.data.subflows.get_steady_mut(id.subflow.index) {
-            subflow.confirm_message(now, id);
+            subflow.take_reply(now, id, self.delivery.defers_reply_receipts);
         }
         (self.delivery.receive_budget.replies).add_unread_reply(data.len());
         let reply = Message {
@@ -113,6 +113,29 @@ impl Engine {
             valid_until: Nanos::MAX,
         };
         (self.delivery.events).report_outcome(ticket, Event::Message(reply));
+    }
+
+    /// Makes the receipt of each reply wait for [`confirm_reply`](Self::confirm_reply). It is for an application
+    /// in another process, which outlives the engine. The endpoint must have one engine.
+    pub fn defer_reply_receipts(&mut self) {
+        self.delivery.defers_reply_receipts = true;
+    }
+
+    /// Sends the receipt of `reply` after [`defer_reply_receipts`](Self::defer_reply_receipts). Without this
+    /// call, the reply times out at its sender.
+    #[inline]
+    pub fn confirm_reply(&mut self, now: Nanos, reply: MessageId) {
+        if let Some(subflow) = self.data.subflows.activate_steady(reply.subflow) {
+            subflow.confirm_message(now, reply);
+        }
+    }
+
+    /// States that a reply to `request` follows, which then replaces an oversized or cancelled one however long
+    /// its payload takes to arrive from another process. The endpoint must have one engine.
+    pub fn expect_reply(&mut self, request: MessageId) {
+        if let Some(subflow) = self.data.subflows.find(request.subflow) {
+            (subflow.session).expect_reply(request.number, request.session);
+        }
     }
 
     /// Queues a dequeued reply again.

@@ -65,6 +65,31 @@ fn reply_is_refused_once_the_endpoint_is_closed() {
 }
 
 #[test]
+fn drain_waits_for_the_deferred_receipt_of_a_reply() {
+    let (mut pair, options) = (Pair::new(), SendOptions::default());
+    pair.engines[0].defer_reply_receipts();
+    (pair.engines[0].call(pair.now, get_address(1).into(), b"request".into(), options)).unwrap();
+    pair.run(SECOND);
+    pair.engines[0].shut_down(pair.now, pair.now + 3 * SECOND);
+    pair.run(100 * MILLISECOND);
+    let find_message = |events: &[Event]| {
+        let get_id = |event: &Event| match event {
+            Event::Message(message) => Some(message.id),
+            _ => None,
+        };
+        events.iter().find_map(get_id).unwrap()
+    };
+    let request = find_message(&pair.events[1]);
+    (pair.engines[1].reply(pair.now, request, b"reply".into(), options)).unwrap();
+    pair.run(SECOND);
+    assert!(!pair.engines[0].is_closed());
+    pair.engines[0].confirm_reply(pair.now, find_message(&pair.events[0]));
+    pair.run(100 * MILLISECOND);
+    assert!(pair.engines[0].is_closed());
+    assert!((pair.events[1].iter()).any(|event| matches!(event, Event::Confirmed { .. })));
+}
+
+#[test]
 fn binding_in_a_hand_off_queue_keeps_the_drain_open() {
     let mut pair = Pair::new();
     let mut config = Config::clone(&pair.engines[1].config);
