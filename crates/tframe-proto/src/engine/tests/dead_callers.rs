@@ -63,6 +63,31 @@ fn silence_cancels_at_its_timeout_and_fails_the_call_of_a_caller_that_returns() 
 }
 
 #[test]
+fn every_call_fails_whose_request_is_given_up_during_an_outage() {
+    const CALL_COUNT: usize = 70_000;
+    for outage_ns in [SECOND, SILENCE_TIMEOUT_NS + SECOND] {
+        let mut pair = Pair::new();
+        let mut config = (*pair.engines[0].config).clone();
+        config.limits.short_messages_per_peer = CALL_COUNT;
+        pair.engines[0] = crate::Engine::create_group(config, 0).remove(0);
+        for _ in 0..CALL_COUNT / 100 {
+            (0..100).for_each(|_| start_call(&mut pair, 10, 3600 * SECOND));
+            pair.run(MILLISECOND);
+        }
+        let requests = list_requests(&pair);
+        assert_eq!(requests.len(), CALL_COUNT);
+        if outage_ns == SECOND {
+            for request in requests {
+                pair.engines[1].abandon_request(pair.now, request);
+            }
+        }
+        pair.run_disconnected(outage_ns);
+        pair.run(3 * SECOND);
+        assert_eq!(list_failures(&pair.events[0]).len(), CALL_COUNT);
+    }
+}
+
+#[test]
 fn silence_fails_a_reply() {
     let mut pair = create_pair_with_request();
     let request = list_requests(&pair)[0];
