@@ -9,9 +9,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 use socket2::{Protocol, SockRef, Socket, Type};
 
 use super::{
-    ACCEPT_BACKLOG, AddressWatch, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets, SequenceReader,
-    bind_dial_sockets, bind_socket, describe_failure, grow_descriptor_table, listen_on_dial_port,
-    replace_port,
+    ACCEPT_BACKLOG, AddressWatch, BIND_TIMEOUT, MAX_DIAL_PORTS, PolicyRoutes, Ports, RawSockets,
+    SequenceReader, bind_dial_sockets, bind_socket, describe_failure, grow_descriptor_table,
+    listen_on_dial_port, replace_port,
 };
 use crate::error::Error;
 use crate::interface::{get_bound_interface, get_process_vrf};
@@ -61,7 +61,7 @@ impl Ports {
 
     /// Like [`reserve`](Self::reserve), and leaves what needs privileges to [`adopt`](Self::adopt).
     pub fn reserve_for_daemon(address: SocketAddr, dial_port_count: usize) -> Result<Self, Error> {
-        let (port, listener) = bind_socket(address)?;
+        let (port, listener) = bind_socket(address, BIND_TIMEOUT)?;
         grow_descriptor_table(&listener);
         describe_failure(listener.listen(ACCEPT_BACKLOG), address)?;
         let mut ports = Self::new_unfiltered(replace_port(address, port), listener);

@@ -474,3 +474,60 @@ fn ipsec_change_names_the_affected_peers() {
         );
     }
 }
+
+fn set_ephemeral_ports(first_port: u16, last_port: u16) {
+    let range = format!("{first_port} {last_port}");
+    std::fs::write("/proc/sys/net/ipv4/ip_local_port_range", range).unwrap();
+}
+
+#[test]
+fn dial_to_a_closed_ephemeral_port_of_the_own_address_is_refused_and_leaves_that_port_free() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let ports = Ports::reserve("127.0.0.1:7000".parse().unwrap(), 0).unwrap();
+    set_ephemeral_ports(50_000, 50_003);
+    for index in 0..400 {
+        let remote = SocketAddr::from(([127, 0, 0, 1], 50_000 + index % 4));
+        for local_port in [None, Some(0), Some(remote.port())] {
+            let (mut stream, _port_socket) =
+                ports.connect_stream(remote, local_port, None).unwrap();
+            let error = wait_until(|| {
+                assert_ne!(
+                    stream.peer_addr().ok(),
+                    Some(remote),
+                    "local_port = {local_port:?}"
+                );
+                let error = stream.read(&mut [0]).unwrap_err();
+                (error.kind() != ErrorKind::WouldBlock).then_some(error)
+            });
+            assert_eq!(error.kind(), ErrorKind::ConnectionRefused);
+            std::net::TcpListener::bind(remote).unwrap();
+        }
+    }
+}
+
+#[test]
+fn dial_without_an_unused_ephemeral_port_does_not_sleep() {
+    if !namespace::isolate_test() {
+        return;
+    }
+    let [client, server, other_server] =
+        [7000, 7001, 7002].map(|port| Ports::reserve(([127, 0, 0, 1], port).into(), 0).unwrap());
+    set_ephemeral_ports(50_000, 50_001);
+    let _streams = [(); 2].map(|()| TcpStream::connect(other_server.get_address()).unwrap());
+    let count_sleeps = || {
+        let status = std::fs::read_to_string("/proc/thread-self/status").unwrap();
+        let mut lines = status.lines();
+        let count = lines.find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
+        count.unwrap().trim().parse::<u64>().unwrap()
+    };
+    let first_count = count_sleeps();
+    let (_stream, port_socket) =
+        (client.connect_stream(server.get_address(), Some(0), None)).unwrap();
+    let sleep_count = count_sleeps() - first_count;
+    assert!(port_socket.is_none());
+    // A retried bind sleeps about 200 times. A page fault or a contended lock may count too.
+    assert!(sleep_count < 20, "sleep_count = {sleep_count}");
+    accept_blocking(&server);
+}

@@ -50,6 +50,8 @@ pub(super) struct Core {
     pub arrived_count: u64,
     /// Consecutive passes that sent and received nothing although the engine had work pending.
     pub idle_pass_count: u32,
+    /// The TLS flights whose cost `now` includes.
+    pub charged_flight_count: u64,
     /// The total of `charge_counted_work`.
     counted_ns: Nanos,
 }
@@ -76,6 +78,7 @@ impl Core {
             receive_queue: VecDeque::new(),
             arrived_count: 0,
             idle_pass_count: 0,
+            charged_flight_count: 0,
             counted_ns: 0,
         }
     }
@@ -107,7 +110,6 @@ impl Core {
             .arrived_count
             .saturating_sub(counters.packets_forwarded)
             * processing_ns
-            + counters.tls_flights * self.costs.tls_flight_ns
             + counters.timers_expired * self.costs.timer_ns
             + counters.handoffs_received * self.costs.handoff_work_ns;
         self.now += total_ns.saturating_sub(std::mem::replace(&mut self.counted_ns, total_ns));

@@ -349,6 +349,27 @@ fn simultaneous_tls_dials_of_a_whole_fleet_all_frame_within_a_second() {
 }
 
 #[test]
+fn storm_of_tls_handshakes_that_outlasts_the_wait_for_an_offer_does_not_collapse() {
+    let run = RunOptions {
+        cold: true,
+        tls: true,
+        ..create_incast(800)
+    };
+    // The receiver needs 2 ms for each flight, and so over 3 s for all.
+    let options = SimOptions {
+        cost_scale: 8.0,
+        engines: Some(1),
+        ..SimOptions::default()
+    };
+    let report = run_simulation(&run, options);
+    assert_eq!(
+        report.common.measurements.messages.delivered, 799,
+        "{report}"
+    );
+    assert_eq!(report.common.fallback_sessions, 0, "{report}");
+}
+
+#[test]
 fn a_warm_start_measures_no_handshake() {
     let run = RunOptions {
         link_gbps: Some(0.01),

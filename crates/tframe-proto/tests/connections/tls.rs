@@ -619,3 +619,32 @@ fn invalid_credentials_or_another_principal_leave_the_previous_ones() {
         assert_eq!(fleet.network.send_to_host(client, 2), Ok(()));
     }
 }
+
+#[test]
+fn responder_signs_for_the_newest_dial_first_and_for_no_abandoned_one() {
+    let mut fleet = Fleet::new();
+    let server = fleet.start(INDEX, 1, Some(Mode::Required));
+    let clients =
+        [2, 3, 4].map(|host| fleet.start_as("", host, SEARCH, create_config(Mode::Required)));
+    let network = &mut fleet.network;
+    network.processes[server].is_running = false;
+    let tags = clients.map(|client| {
+        let tag = network.start_send(client, Destination::Address(get_address(1)), 10 * SECOND);
+        network.run_for(10 * MILLISECOND);
+        tag.unwrap()
+    });
+    // Each client abandons two dials.
+    network.run_for(1200 * MILLISECOND);
+    network.processes[server].is_running = true;
+    for (client, tag) in clients.into_iter().zip(tags) {
+        assert_eq!(network.wait_for_outcome(client, tag), Ok(()));
+    }
+    let server = &network.processes[server];
+    assert_eq!(server.engine.get_counters().tls_flights, 2 * 3);
+    let senders = server.events.iter().filter_map(|event| match event {
+        Event::Message(message) => Some(message.from.name.split_once('@')?.0.to_owned()),
+        _ => None,
+    });
+    let expected_senders = [4, 3, 2].map(|host| get_address(host).to_string());
+    assert_eq!(Vec::from_iter(senders), expected_senders);
+}

@@ -8,11 +8,15 @@ use crate::connection::failure::DialFailure;
 use crate::connection::protection::{Protection, UNAUTHENTICATED};
 use crate::connection::takeover::Positions;
 use crate::path::PathLoss;
-use crate::timeouts::{HANDSHAKE_TIMEOUT_NS, OFFER_PING_DELAY_NS};
+use crate::stats::Counters;
+use crate::timeouts::{HANDSHAKE_TIMEOUT_NS, OFFER_PING_DELAY_NS, RESPONDER_TIMEOUT_NS};
 use crate::wire::VERSION;
 use crate::wire::frame::Frame;
 use crate::wire::hello::Hello;
 use crate::wire::offer::Offer;
+
+/// Bounds the memory of a queued flight. A `ClientHello` has about 1,400 bytes.
+const MAX_FIRST_FLIGHT_BYTES: usize = 16 << 10;
 
 impl Handshake {
     /// Queues an initiator's first flight. With credentials, `hello` waits for the responder's offer and
@@ -145,6 +149,40 @@ impl Handshake {
             State::AwaitingHello
         };
         Ok(Step::CheckOffer { nonce: offer.nonce })
+    }
+
+    /// Keeps `bytes` of the initiator's first flight until `release_first_flight`.
+    pub(super) fn hold_first_flight(&mut self, bytes: &[u8]) -> Result<Option<Step>, DialFailure> {
+        if self.first_flight.len() + bytes.len() > MAX_FIRST_FLIGHT_BYTES {
+            return Err(PathLoss::ProtocolError.into());
+        }
+        let is_new = self.first_flight.is_empty() && !bytes.is_empty();
+        self.first_flight.extend_from_slice(bytes);
+        Ok(is_new.then_some(Step::QueueFlight))
+    }
+
+    /// Makes the next `poll_step` answer the held flight. However long that has waited, the initiator has
+    /// `RESPONDER_TIMEOUT_NS` for its next one.
+    pub fn release_first_flight(&mut self, now: Nanos) {
+        self.is_flight_released = true;
+        let deadline = self.deadline.max(now + RESPONDER_TIMEOUT_NS);
+        self.deadline =
+            deadline.min(self.path.get_open_time() + HANDSHAKE_TIMEOUT_NS + RESPONDER_TIMEOUT_NS);
+    }
+
+    /// Calls `handle_frame`, and counts the TLS flight that it completes, if any.
+    pub(super) fn count_flight<T>(
+        &mut self,
+        counters: &mut Counters,
+        handle_frame: impl FnOnce(&mut Self) -> Result<T, DialFailure>,
+    ) -> Result<T, DialFailure> {
+        let state = self.state;
+        let result = handle_frame(self);
+        // Only the last frame of a flight changes the state, or fails after a verification.
+        counters.tls_flights += u64::from(
+            matches!(state, State::Exchanging { .. }) && (self.state != state || result.is_err()),
+        );
+        result
     }
 
     /// Passes a frame to the key exchange. Once the peer is authenticated, every further record is sealed.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use crate::Nanos;
 use crate::collections::TimerTree;
 use crate::connection::{
-    Admission, ClosingPath, DialLimiter, DialPlan, Handshake, OfferKey, TableCheck,
+    Admission, ClosingPath, DialLimiter, DialPlan, FlightQueue, Handshake, OfferKey, TableCheck,
 };
 use crate::event::SubflowId;
 use crate::path::Path;
@@ -61,6 +61,7 @@ pub struct HandshakeTable {
     free_indices: Vec<u32>,
     /// Indices of the entries with something to transmit or a timer to arm.
     ready: Vec<u32>,
+    pub(super) flights: FlightQueue,
     pub timers: TimerTree,
     pub dial_limiter: DialLimiter<SubflowId>,
     pub table_check: TableCheck<SubflowId>,
@@ -71,6 +72,7 @@ impl HandshakeTable {
     pub fn get_deadline(&self) -> Nanos {
         self.timers
             .get_next_deadline()
+            .min(self.flights.get_deadline())
             .min(self.dial_limiter.get_deadline())
             .min(self.table_check.get_deadline())
     }
@@ -98,6 +100,7 @@ impl HandshakeTable {
     pub(super) fn remove(&mut self, index: u32) -> Option<Entry> {
         let slot = self.slots.get_mut(index as usize)?.take()?;
         self.free_indices.push(index);
+        self.flights.remove(index);
         Some(*slot.entry)
     }
 
