@@ -96,7 +96,7 @@ def measure_run(case: Case, variant: str, options: argparse.Namespace) -> dict[s
     ]
     if variant == "proxies":
         commands += [
-            ("server", proxy_core, f"{proxy} {SERVER_ADDRESS} --backend {address}"),
+            ("server", proxy_core, f"{proxy} {SERVER_ADDRESS} --backend {address} --allow-remote-peers"),
             ("client", proxy_core, f"{proxy} 192.0.2.1:0 --listen {address} --to {SERVER_ADDRESS}"),
         ]
     measurement = f"{program} {address} {VARIANTS[variant]} measure --seconds {options.seconds} {case.load}"

@@ -107,6 +107,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [The daemon](daemon.md)
 - [gRPC and streams over messages](grpc-streams.md)
 - [ReplicaSet](replica-set.md)
+- [The proxy owns each backend stream](proxy-backend-streams.md)
 
 ## Measuring
 

@@ -37,6 +37,27 @@ def test_invalid_options_are_refused(options: str, expected_text: str) -> None:
     assert expected_text in result.stderr
 
 
+def test_backend_is_opened_to_other_hosts_only_on_purpose(testbed: Testbed, tmp_path: Path) -> None:
+    subprocess.run(["ip", "address", "replace", "192.0.2.1/32", "dev", "lo"], check=True)
+    credentials = Authority(tmp_path / "root").issue_certificate("proxy", "spiffe://example.org/proxy")
+    for config, options, is_allowed in [
+        ("", [], False),
+        (credentials + 'tls.mode = "permissive"', [], False),
+        (credentials, [], True),
+        ('allowed_subnets = ["192.0.2.0/24"]', [], True),
+        ("", ["--allow-remote-peers"], True),
+    ]:
+        path = tmp_path / "proxy.toml"
+        path.write_text(config)
+        options = [*options, "--backend", allocate_address(), "--config", str(path)]
+        if is_allowed:
+            testbed.start_proxy(*options, address="192.0.2.1:0")
+        else:
+            command = [TFRAME, "proxy", "--bind", "192.0.2.1:0", *options]
+            result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+            assert (result.returncode, "--allow-remote-peers" in result.stderr) == (1, True)
+
+
 def test_listener_replaces_only_a_stale_socket(testbed: Testbed, tmp_path: Path) -> None:
     (tmp_path / "file").write_text("kept")
     with socket.socket(socket.AF_UNIX) as stale_socket:

@@ -9,7 +9,7 @@ import pyarrow
 import pyarrow.flight
 import pytest
 from conftest import INTEROP, TIMEOUT_SECONDS, Testbed, allocate_address, read_line, wait_until
-from grpcio_service import messages, run_client_cases
+from grpcio_service import messages, run_client_cases, services
 
 
 def test_grpcio_client_reaches_a_rust_server_through_one_proxy(testbed: Testbed, tmp_path: Path) -> None:
@@ -25,6 +25,12 @@ def test_grpcio_client_uses_a_unix_socket_with_its_default_authority(
 ) -> None:
     proxy = testbed.start_client_proxy(testbed.start_rust_server(), listen=f"unix:{tmp_path}/proxy")
     testbed.create_stub(proxy).EmptyCall(messages.Empty())
+
+
+def test_grpcio_client_uses_a_list_of_addresses_with_its_default_authority(testbed: Testbed) -> None:
+    server = testbed.start_rust_server()
+    addresses = ",".join(testbed.start_client_proxy(server).listen for _ in range(2))
+    services.TestServiceStub(testbed.open_channel(f"ipv4:{addresses}")).EmptyCall(messages.Empty())
 
 
 def test_rust_client_reaches_a_grpcio_server_through_one_proxy(testbed: Testbed, tmp_path: Path) -> None:

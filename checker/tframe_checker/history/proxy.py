@@ -13,7 +13,7 @@ BACKEND_ADDRESS, LISTEN_ADDRESS = "127.0.0.1:9000", "127.0.0.1:9001"
 class Proxy(Daemon):
     def __init__(self, lab: Lab, host: Host, config: str, targets: Iterable[str]) -> None:
         options = f"--bind {host.address}:{PORT} --backend {BACKEND_ADDRESS} --listen {LISTEN_ADDRESS}"
-        super().__init__(lab, host, config, f"{options} --to {','.join(targets)}")
+        super().__init__(lab, host, config, f"{options} --allow-remote-peers --to {','.join(targets)}")
 
     def get_subcommand(self) -> str:
         return "proxy"

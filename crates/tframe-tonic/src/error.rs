@@ -22,6 +22,10 @@ pub enum StreamError {
     /// from `poll_ready`.
     #[error("the peer cannot connect to its backend")]
     BackendUnreachable,
+    /// The peer's backend has refused the RPC without processing it, as HTTP/2's `REFUSED_STREAM` and `GOAWAY` do.
+    /// A service refuses an RPC after `call` by returning this from its future.
+    #[error("the peer's backend has refused the RPC")]
+    BackendRefused,
     /// The peer is shutting down.
     #[error("the peer is draining")]
     Draining,
@@ -62,6 +66,7 @@ impl StreamError {
         match self {
             Self::NotServing
             | Self::BackendUnreachable
+            | Self::BackendRefused
             | Self::Draining
             | Self::TooManyStreams
             | Self::Overloaded => true,

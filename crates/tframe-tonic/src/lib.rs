@@ -39,7 +39,9 @@ mod transport;
 mod wire;
 
 pub use error::StreamError;
-pub use grpc::{Channel, MethodPattern, MethodPatternError, ResponseFuture, is_undelivered};
+pub use grpc::{
+    Channel, MethodPattern, MethodPatternError, ResponseFuture, UploadHandle, is_undelivered,
+};
 pub use stream::{Stream, StreamReceiver, StreamSender};
 pub use tframe;
 pub use transport::Transport;

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tframe::{Call, Destination, Endpoint, Receipt, Received, Reply, SendError};
+use tframe::{Call, Destination, Endpoint, FailureReason, Receipt, Received, Reply, SendError};
 
 use crate::backlog::BacklogEntry;
 use crate::transport::{Activity, Shared};
@@ -197,12 +197,15 @@ impl Incoming {
         let receipt = self.send_reply(reply).await;
         let (link, key) = (sender.get_link().clone(), self.key);
         self.shared.runtime.spawn(async move {
-            let is_delivered = match receipt {
-                Some(receipt) => receipt.await.is_ok(),
-                None => false,
+            let outcome = match receipt {
+                Some(receipt) => receipt.await.map_err(|failure| failure.reason),
+                None => Err(FailureReason::Cancelled),
             };
-            if !is_delivered {
-                link.abort_stream(key, StreamError::Cancelled);
+            match outcome {
+                Ok(_) => {}
+                Err(FailureReason::Cancelled) => link.abort_stream(key, StreamError::Cancelled),
+                // The opener may have the reply, and has not cancelled.
+                Err(_) => link.abort_stream(key, StreamError::Discarded),
             }
         });
         self.activity

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -41,6 +41,33 @@ impl Drop for Handle {
 impl fmt::Debug for Handle {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:?}/{}", self.link.identity.name, self.key)
+    }
+}
+
+/// Names a stream, and keeps neither it nor its endpoint.
+#[derive(Clone, Debug)]
+pub(crate) struct WeakHandle {
+    link: Weak<Link>,
+    key: u64,
+}
+
+impl WeakHandle {
+    /// Fails both directions at both ends, if the stream still exists.
+    pub(crate) fn abort_stream(&self, error: StreamError) {
+        if let Some(link) = self.link.upgrade() {
+            link.abort_stream(self.key, error);
+        }
+    }
+}
+
+/// Its drop consumes the chunk that `peek_chunk` has returned.
+pub(crate) struct UnreadChunk(WeakHandle);
+
+impl Drop for UnreadChunk {
+    fn drop(&mut self) {
+        if let Some(link) = self.0.link.upgrade() {
+            link.update_state(|state| state.consume_chunk(self.0.key));
+        }
     }
 }
 
@@ -261,7 +288,29 @@ impl StreamReceiver {
 
     /// Must not be called again after the trailer.
     pub(crate) fn poll_chunk(&self, context: &Context<'_>) -> Poll<Result<Chunk, StreamError>> {
-        (self.handle).update_state(|state, key| state.poll_chunk(key, context))
+        self.handle.update_state(|state, key| {
+            let chunk = ready!(state.peek_chunk(key, context))?;
+            state.consume_chunk(key);
+            Poll::Ready(Ok(chunk))
+        })
+    }
+
+    /// Like `poll_chunk`, but the chunk stays unread until the guard is dropped, which must precede the next call.
+    pub(crate) fn peek_chunk(
+        &self,
+        context: &Context<'_>,
+    ) -> Poll<Result<(Chunk, UnreadChunk), StreamError>> {
+        (self
+            .handle
+            .update_state(|state, key| state.peek_chunk(key, context)))
+        .map_ok(|chunk| (chunk, UnreadChunk(self.create_weak_handle())))
+    }
+
+    pub(crate) fn create_weak_handle(&self) -> WeakHandle {
+        WeakHandle {
+            link: Arc::downgrade(&self.handle.link),
+            key: self.handle.key,
+        }
     }
 
     /// Fails both directions, at both ends.

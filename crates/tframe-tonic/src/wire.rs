@@ -14,7 +14,7 @@ pub const MAX_AUDIT_KEY_COUNT: usize = 120;
 pub const ACCEPTOR_BIT: u64 = 1;
 
 /// The errors that cross the wire, by reason code. Any other is sent as the first.
-const REASONS: [StreamError; 10] = [
+const REASONS: [StreamError; 12] = [
     StreamError::Cancelled,
     StreamError::DeadlineExceeded,
     StreamError::NotServing,
@@ -25,6 +25,8 @@ const REASONS: [StreamError; 10] = [
     StreamError::Overloaded,
     StreamError::Shed,
     StreamError::BackendUnreachable,
+    StreamError::BackendRefused,
+    StreamError::Discarded,
 ];
 
 fn encode_reason(error: StreamError) -> u8 {

@@ -208,6 +208,11 @@ impl ReceiveQueue {
         Some((chunk, self.update_window()))
     }
 
+    /// Returns the chunk that `pop_chunk` would remove.
+    pub fn peek_chunk(&self) -> Option<&Chunk> {
+        self.chunks.get(&self.consumed_offset)
+    }
+
     /// The window doubles per window read while the reader keeps up, and otherwise shrinks by an eighth.
     /// A reader that has caught up leaves less than half of the reserve unacknowledged.
     fn update_window(&mut self) -> Option<Control> {

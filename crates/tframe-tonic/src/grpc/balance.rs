@@ -6,7 +6,7 @@ use tframe::{AttemptError, Delivery, Failure, FailureReason, ReplicaSet};
 use tokio::time::Instant;
 use tonic::Code;
 
-use super::client::{Answer, decode_answer, wait_for_head};
+use super::client::{Answer, compute_call_timeout, decode_answer, wait_for_head};
 use crate::StreamError;
 use crate::open::{OpeningCall, OpeningMessage};
 use crate::transport::Shared;
@@ -45,13 +45,36 @@ impl AttemptError for FailedAttempt {
 }
 
 /// Returns the first answer of a replica.
-///
-/// An attempt ends with the reply to its opening call, so a long poll does not make its replica look slow. Only
-/// an idempotent RPC with a complete request can be repeated after that, and its attempt lasts until the head.
 pub async fn open_balanced_rpc(
     shared: &Arc<Shared>,
     replicas: &ReplicaSet,
     message: OpeningMessage,
+    deadline: Option<Instant>,
+) -> Result<Answer, StreamError> {
+    let run_round = async |message: &OpeningMessage| {
+        let replicas = replicas.with_timeout(compute_call_timeout(shared, deadline));
+        run_attempts(shared, &replicas, message, deadline).await
+    };
+    match run_round(&message).await? {
+        Answer::Accepted(stream) if message.kind == OpenKind::CompleteRpc => {
+            match Box::pin(wait_for_head(stream, deadline)).await {
+                // The replica has accepted the RPC while it was waiting for its backend, and then refused it.
+                Err(error) if error.is_undelivered() => {
+                    Box::pin(run_round(&message.copy_with_new_key(&shared.openings))).await
+                }
+                result => result.map(Answer::Response),
+            }
+        }
+        answer => Ok(answer),
+    }
+}
+
+/// An attempt ends with the reply to its opening call, so a long poll does not make its replica look slow. Only
+/// an idempotent RPC with a complete request is hedged after that, and its attempt lasts until the head.
+async fn run_attempts(
+    shared: &Arc<Shared>,
+    replicas: &ReplicaSet,
+    message: &OpeningMessage,
     deadline: Option<Instant>,
 ) -> Result<Answer, StreamError> {
     let waits_for_head = replicas.is_idempotent() && message.kind == OpenKind::CompleteRpc;
@@ -65,7 +88,16 @@ pub async fn open_balanced_rpc(
             let call = OpeningCall::begin(shared, &endpoint, address.into(), &message).await?;
             let answer = match decode_answer(call.await?, message.kind, deadline)? {
                 Answer::Accepted(stream) if waits_for_head => {
-                    Answer::Response(Box::pin(wait_for_head(stream, deadline)).await?)
+                    // `endpoint` is fail-fast if there is another replica.
+                    let link = stream.sender.get_link().clone();
+                    let wait = async {
+                        tokio::select! {
+                            biased;
+                            result = wait_for_head(stream, deadline) => result,
+                            error = link.wait_for_silence(&endpoint) => Err(error),
+                        }
+                    };
+                    Answer::Response(Box::pin(wait).await?)
                 }
                 answer => answer,
             };
@@ -82,9 +114,13 @@ pub async fn open_balanced_rpc(
     }
 }
 
-/// Returns whether the response is only the status `UNAVAILABLE`.
+/// Returns whether the response is only the status `UNAVAILABLE`, or an HTTP status that gRPC maps to it.
 fn is_unavailable(answer: &Answer) -> bool {
-    matches!(answer, Answer::Response(Ok(response))
-        if (response.headers().get(tonic::Status::GRPC_STATUS))
-            .is_some_and(|value| Code::from_bytes(value.as_bytes()) == Code::Unavailable))
+    let Answer::Response(Ok(response)) = answer else {
+        return false;
+    };
+    match response.headers().get(tonic::Status::GRPC_STATUS) {
+        Some(value) => Code::from_bytes(value.as_bytes()) == Code::Unavailable,
+        None => matches!(response.status().as_u16(), 429 | 502..=504),
+    }
 }

@@ -1,6 +1,7 @@
 //! HTTP bodies: the outgoing one as a source of bytes, and the incoming one from a message and a stream.
 
 use std::future::poll_fn;
+use std::mem::take;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
@@ -19,6 +20,7 @@ use tonic::{Code, Status};
 
 use super::create_status;
 use super::head::{put_metadata, take_metadata};
+use super::loan::{Loan, lend_data};
 use crate::backlog::BacklogEntry;
 use crate::flow::RESERVED_BYTES;
 use crate::wire::{Chunk, ChunkKind};
@@ -200,8 +202,9 @@ impl Buf for BodySource {
 pub struct CompleteBody {
     data: Bytes,
     trailers: HeaderMap,
-    /// Released when `data` is read.
+    /// Released when `data` has been read.
     backlog_entry: BacklogEntry,
+    loan: Option<Loan>,
 }
 
 impl CompleteBody {
@@ -212,6 +215,7 @@ impl CompleteBody {
             data,
             trailers,
             backlog_entry,
+            loan: None,
         }))
     }
 }
@@ -224,11 +228,15 @@ impl http_body::Body for CompleteBody {
         mut self: Pin<&mut Self>,
         _: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        self.backlog_entry = BacklogEntry::default();
-        Poll::Ready(if !self.data.is_empty() {
-            Some(Ok(Frame::data(std::mem::take(&mut self.data))))
+        let (mut data, entry) = (take(&mut self.data), take(&mut self.backlog_entry));
+        self.loan = None;
+        if entry.has_amount() {
+            (data, self.loan) = lend_data(data, entry);
+        }
+        Poll::Ready(if !data.is_empty() {
+            Some(Ok(Frame::data(data)))
         } else if !self.trailers.is_empty() {
-            Some(Ok(Frame::trailers(std::mem::take(&mut self.trailers))))
+            Some(Ok(Frame::trailers(take(&mut self.trailers))))
         } else {
             None
         })
@@ -253,6 +261,7 @@ pub struct StreamBody {
     /// `None` after the end.
     receiver: Option<StreamReceiver>,
     is_request: bool,
+    loan: Option<Loan>,
     deadline: Option<Pin<Box<Sleep>>>,
     upload: Option<Upload>,
 }
@@ -263,6 +272,7 @@ impl StreamBody {
             inline_data: Bytes::copy_from_slice(inline_data),
             receiver: Some(receiver),
             is_request: true,
+            loan: None,
             deadline: None,
             upload: None,
         })
@@ -278,6 +288,7 @@ impl StreamBody {
             inline_data: Bytes::copy_from_slice(inline_data),
             receiver: Some(receiver),
             is_request: false,
+            loan: None,
             deadline: deadline.map(|deadline| Box::pin(sleep_until(deadline))),
             upload,
         })
@@ -305,7 +316,7 @@ impl http_body::Body for StreamBody {
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let this = &mut *self;
         if !this.inline_data.is_empty() {
-            return Poll::Ready(Some(Ok(Frame::data(std::mem::take(&mut this.inline_data)))));
+            return Poll::Ready(Some(Ok(Frame::data(take(&mut this.inline_data)))));
         }
         let Some(receiver) = &mut this.receiver else {
             return Poll::Ready(None);
@@ -315,7 +326,15 @@ impl http_body::Body for StreamBody {
             receiver.abort_stream(StreamError::DeadlineExceeded);
             this.deadline = None;
         }
-        let end = match ready!(receiver.poll_chunk(context)) {
+        this.loan = None;
+        let result = match this.is_request {
+            true => ready!(receiver.peek_chunk(context)).map(|(mut chunk, guard)| {
+                (chunk.data, this.loan) = lend_data(chunk.data, guard);
+                chunk
+            }),
+            false => ready!(receiver.poll_chunk(context)),
+        };
+        let end = match result {
             Ok(Chunk {
                 kind: ChunkKind::End,
                 mut data,

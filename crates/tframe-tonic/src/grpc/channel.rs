@@ -94,6 +94,11 @@ impl Channel {
         Self(route.into())
     }
 
+    /// Returns whether the method with this path, such as `/kv.Store/Get`, is among the idempotent ones.
+    pub fn is_idempotent(&self, path: &str) -> bool {
+        (self.0.idempotent_methods.iter()).any(|pattern| pattern.matches_path(path))
+    }
+
     /// Returns the transport that carries the channel.
     pub fn get_transport(&self) -> &Transport {
         &self.0.transport
@@ -115,7 +120,7 @@ impl Channel {
                 *address,
             ),
             Target::Replicas(replicas) => {
-                let (shared, mut replicas) = (shared.clone(), replicas.with_timeout(timeout));
+                let (shared, mut replicas) = (shared.clone(), replicas.clone());
                 if is_idempotent {
                     replicas = replicas.with_idempotent_calls();
                 }
@@ -131,6 +136,8 @@ impl Channel {
             None => {
                 let shared = shared.clone();
                 Step::Answering(Box::pin(async move {
+                    // The first poll may be late, and the request must not be delivered after its deadline.
+                    let endpoint = endpoint.with_timeout(compute_call_timeout(&shared, deadline));
                     let call = OpeningCall::begin(&shared, &endpoint, address.into(), &message);
                     decode_answer(call.await?.await?, message.kind, deadline)
                 }))
@@ -196,8 +203,7 @@ impl Service<Request<Body>> for Channel {
     }
 
     fn call(&mut self, request: Request<Body>) -> Self::Future {
-        let is_idempotent = (self.0.idempotent_methods.iter())
-            .any(|pattern| pattern.matches_path(request.uri().path()));
+        let is_idempotent = self.is_idempotent(request.uri().path());
         match encode_request(&self.0.transport.shared, request) {
             Ok(EncodedRequest {
                 message,

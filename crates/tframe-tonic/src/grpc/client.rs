@@ -13,9 +13,11 @@ use tonic::body::Body;
 use tonic::{Code, Status};
 
 use super::body::{BodySource, CompleteBody, StreamBody, Upload};
+use super::create_status;
 use super::head::{MAX_HEAD_BYTES, put_request_head, take_response_head};
-use super::{create_status, parse_timeout, wait_for_deadline};
+use super::timeout::{parse_timeout, wait_for_deadline};
 use crate::open::{Opened, OpeningMessage};
+use crate::stream::WeakHandle;
 use crate::transport::Shared;
 use crate::wire::{ChunkKind, OPEN_HEADER_BYTES, OpenKind};
 use crate::{Stream, StreamError, StreamReceiver, StreamSender};
@@ -143,8 +145,22 @@ pub async fn continue_on_stream(
         error: upload_error.clone(),
         handover,
     };
-    (receive_head(receiver, deadline, Some(upload)).await)
-        .map_err(|error| upload_error.get().cloned().unwrap_or_else(|| error.into()))?
+    let handle = UploadHandle(receiver.create_weak_handle());
+    let mut response = (receive_head(receiver, deadline, Some(upload)).await)
+        .map_err(|error| upload_error.get().cloned().unwrap_or_else(|| error.into()))??;
+    response.extensions_mut().insert(handle);
+    Ok(response)
+}
+
+/// An extension of each response whose request is a stream. Dropping that response lets the request finish.
+#[derive(Clone, Debug)]
+pub struct UploadHandle(WeakHandle);
+
+impl UploadHandle {
+    /// Cancels the request and the response at once, also while the request waits for flow control.
+    pub fn cancel_rpc(&self) {
+        self.0.abort_stream(StreamError::Cancelled);
+    }
 }
 
 /// Returns the response to a complete request that has moved to `stream`.

@@ -17,6 +17,7 @@ use self::state::QueuedFrame;
 pub use self::state::{LinkState, Notice};
 use crate::StreamError;
 use crate::transport::Shared;
+use crate::wire::KeyList;
 
 /// An idle stream holds no call that could fail, and a peer that discards streams while the path is down
 /// cannot say so. Each side therefore asks at this interval, with one short message per peer. The endpoint
@@ -106,6 +107,27 @@ impl Link {
     pub fn report_loss(&self, reason: FailureReason) {
         _ = self.loss_reason.set(reason);
         self.loss.notify_one();
+    }
+
+    /// Returns once a call on `endpoint` would have failed for the peer's silence. A stream has no call left that could.
+    pub async fn wait_for_silence(&self, endpoint: &Endpoint) -> StreamError {
+        let (incarnation, keys) = (self.identity.incarnation, Vec::new());
+        let audit = KeyList { incarnation, keys }.encode_audit();
+        let find_failure = async |endpoint: &Endpoint| {
+            let mut receipt = CancelOnDrop(endpoint.send(self.peer, &audit).ok()?);
+            let reason = (&mut receipt.0).await.err()?.reason;
+            Some(reason).filter(|&reason| reason != FailureReason::Backpressure)
+        };
+        loop {
+            sleep(AUDIT_INTERVAL).await;
+            // A draining peer also fails a fail-fast message, but takes an ordinary one.
+            if find_failure(endpoint).await.is_some()
+                && let Some(reason) =
+                    find_failure(&self.shared.create_stream_endpoint(AUDIT_INTERVAL)).await
+            {
+                return StreamError::PeerLost(reason);
+            }
+        }
     }
 
     async fn deliver_frame(&self, endpoint: &Endpoint, frame: QueuedFrame) {

@@ -11,9 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use crate::backlog::{Backlog, BacklogEntry};
 use crate::flow::{Pool, ReceiveQueue, SendWindow};
 use crate::transport::Activity;
-use crate::wire::{
-    ACCEPTOR_BIT, Chunk, ChunkKind, Control, KeyList, MAX_AUDIT_KEY_COUNT, StreamFrame,
-};
+use crate::wire::{ACCEPTOR_BIT, Chunk, Control, KeyList, MAX_AUDIT_KEY_COUNT, StreamFrame};
 use crate::{MAX_STREAMS_PER_PEER, StreamError};
 
 /// A frame from its queueing until its receipt.
@@ -36,7 +34,7 @@ struct Stream {
     queue: ReceiveQueue,
     receive_error: Option<StreamError>,
     receive_waker: Option<Waker>,
-    /// Counts what an accepted stream had unread when it became complete, until its end is read.
+    /// Counts what is unread of an accepted stream that has arrived completely.
     backlog_entry: BacklogEntry,
     /// Makes a drain wait for an accepted stream.
     activity: Option<Activity>,
@@ -194,7 +192,8 @@ impl LinkState {
         self.streams[&key].window.get_sent_offset()
     }
 
-    pub fn poll_chunk(
+    /// Returns the next chunk, which stays unread until `consume_chunk`.
+    pub fn peek_chunk(
         &mut self,
         key: u64,
         context: &Context<'_>,
@@ -203,17 +202,23 @@ impl LinkState {
         if let Some(error) = stream.receive_error {
             return Poll::Ready(Err(error));
         }
-        let Some((chunk, ack)) = stream.queue.pop_chunk(&mut self.receive_pool) else {
+        let Some(chunk) = stream.queue.peek_chunk() else {
             store_waker(&mut stream.receive_waker, context);
             return Poll::Pending;
         };
-        if chunk.kind == ChunkKind::End {
-            stream.backlog_entry = BacklogEntry::default();
+        Poll::Ready(Ok(chunk.clone()))
+    }
+
+    /// Has no effect if the chunk has been discarded since `peek_chunk`.
+    pub fn consume_chunk(&mut self, key: u64) {
+        if let Some(stream) = self.streams.get_mut(&key)
+            && let Some((_, ack)) = stream.queue.pop_chunk(&mut self.receive_pool)
+        {
+            (stream.backlog_entry).reduce_amount(stream.queue.get_unread_bytes() as usize);
+            if let Some(ack) = ack {
+                self.queue_control(key, ack);
+            }
         }
-        if let Some(ack) = ack {
-            self.queue_control(key, ack);
-        }
-        Poll::Ready(Ok(chunk))
     }
 
     /// Gives the sending direction its outcome, unless it has one.
@@ -292,7 +297,7 @@ impl LinkState {
         if key & ACCEPTOR_BIT != 0 {
             let stream = get_stream(&mut self.streams, key);
             let unread_bytes = stream.queue.get_unread_bytes() as usize;
-            let Some(entry) = self.backlog.add_request(self.peer, unread_bytes) else {
+            let Some(entry) = self.backlog.add_bytes(self.peer, unread_bytes) else {
                 self.discard_received(key, StreamError::Shed, Notice::Send);
                 return Err(StreamError::Shed);
             };

@@ -1,5 +1,6 @@
 //! Streams and RPCs between endpoints on a `MemoryNetwork`. `interop/` tests generated services.
 
+mod backlog;
 mod bad_input;
 mod replicas;
 mod rolling;

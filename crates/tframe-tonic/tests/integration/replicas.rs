@@ -259,6 +259,84 @@ async fn loss_of_a_replica_after_the_move_to_a_stream_fails_only_an_rpc_that_is_
 }
 
 #[tokio::test]
+async fn idempotent_rpc_is_repeated_after_an_http_status_that_means_unavailable() {
+    let mut fixture = Fixture::new().await;
+    let rpc = fixture.spawn_rpc(READ_PATH, Body::empty());
+    let (_, (_, response)) = fixture.wait_for_request().await;
+    _ = response.send(Response::builder().status(503).body(Body::empty()).unwrap());
+    wait_until(|| rpc.is_finished() || !fixture.exchanges.is_empty()).await;
+    let (_, (_, response)) = fixture.exchanges.try_recv().expect("the RPC is repeated");
+    response.send(create_response("repeated")).unwrap();
+    assert_eq!(read_response(rpc).await, "repeated");
+}
+
+/// Returns an idempotent RPC, and its two attempts after they have moved to streams.
+async fn start_accepted_attempts(
+    fixture: &mut Fixture,
+) -> (
+    JoinHandle<Result<Response<Body>, Status>>,
+    [(usize, Exchange); 2],
+) {
+    let rpc = fixture.spawn_rpc(READ_PATH, Body::empty());
+    let attempts = [
+        fixture.wait_for_request().await,
+        fixture.wait_for_request().await,
+    ];
+    wait_until(|| fixture.pair.client.get_stream_count() == 2).await;
+    (rpc, attempts)
+}
+
+#[tokio::test]
+async fn accepted_attempt_of_an_idempotent_rpc_fails_when_its_replica_is_silent() {
+    let mut fixture = Fixture::new().await;
+    let (rpc, [(silent_index, _exchange), (_, (_, response))]) =
+        start_accepted_attempts(&mut fixture).await;
+    (fixture.pair.network).set_connected(get_address(silent_index).ip(), false);
+    response.send(Status::unavailable("").into_http()).unwrap();
+    // Without a failure of the first attempt, the RPC lasts until `silence_timeout_s`, which is 30 s.
+    let result = tokio::time::timeout(Duration::from_secs(25), rpc).await;
+    let code = match result.expect("the attempt fails").unwrap() {
+        Ok(response) => get_status(response.headers()).code(),
+        Err(status) => status.code(),
+    };
+    assert_eq!(code, Code::Unavailable);
+}
+
+#[tokio::test]
+async fn accepted_attempt_of_an_idempotent_rpc_outlasts_the_drain_of_its_replica() {
+    let mut fixture = Fixture::new().await;
+    let (rpc, [(_, (_, response)), _hedge]) = start_accepted_attempts(&mut fixture).await;
+    let drains = join_all(fixture.servers.iter().map(Transport::drain_handlers));
+    // This covers several probes.
+    assert!(
+        tokio::time::timeout(Duration::from_millis(2500), drains)
+            .await
+            .is_err()
+    );
+    response.send(create_response("drained")).unwrap();
+    assert_eq!(read_response(rpc).await, "drained");
+}
+
+#[tokio::test]
+async fn rpc_that_is_refused_after_its_move_to_a_stream_is_repeated() {
+    let (pair, (sender, mut verdicts)) = (Pair::new(), mpsc::unbounded_channel());
+    tokio::spawn(pair.server.serve(service_fn(move |_| {
+        let (verdict_sender, verdict) = oneshot::channel::<Result<Response<Body>, StreamError>>();
+        _ = sender.send(verdict_sender);
+        async { verdict.await.unwrap() }
+    })));
+    let channel = pair.create_balanced_channel(&[pair.address]);
+    let rpc = tokio::spawn(channel.oneshot(Request::new(Body::empty())));
+    let verdict = limit_duration(verdicts.recv()).await.unwrap();
+    wait_until(|| pair.client.get_stream_count() == 1).await;
+    verdict.send(Err(StreamError::BackendRefused)).unwrap();
+    wait_until(|| rpc.is_finished() || !verdicts.is_empty()).await;
+    let verdict = verdicts.try_recv().expect("the RPC is repeated");
+    verdict.send(Ok(create_response("repeated"))).unwrap();
+    assert_eq!(read_response(rpc).await, "repeated");
+}
+
+#[tokio::test]
 async fn response_stream_stays_with_its_replica_and_is_never_repeated() {
     let mut fixture = Fixture::new().await;
     let rpc = fixture.spawn_rpc(READ_PATH, Body::empty());

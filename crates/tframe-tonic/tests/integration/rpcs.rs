@@ -36,7 +36,7 @@ pub async fn check_unary_echo(pair: &Pair, data: Bytes) {
     assert!(read_body(body).await.unwrap() == data);
 }
 
-fn create_channel(pair: &Pair) -> Channel {
+pub fn create_channel(pair: &Pair) -> Channel {
     pair.client.create_channel(pair.address)
 }
 
@@ -55,7 +55,7 @@ pub async fn read_body(body: Body) -> Result<Bytes, Status> {
 }
 
 /// Lets the test answer each RPC.
-fn collect_exchanges(pair: &Pair) -> mpsc::UnboundedReceiver<Exchange> {
+pub fn collect_exchanges(pair: &Pair) -> mpsc::UnboundedReceiver<Exchange> {
     let (sender, receiver) = mpsc::unbounded_channel();
     tokio::spawn(pair.server.serve(service_fn(move |request| {
         let (response_sender, response) = oneshot::channel();

@@ -1,14 +1,16 @@
-//! Makes the authority of gRPC's C core at a Unix socket acceptable to `h2`.
+//! Makes the authorities of gRPC's C core acceptable to `h2`.
 //!
-//! That client sends the socket's percent-encoded path, and `h2` resets a stream whose authority has a `%`. The proxy
-//! ignores the authority, so this replaces each `%` in it. Lengths, and so the HPACK table's size, stay the same.
+//! That client sends a Unix socket's percent-encoded path, or its target's list of addresses, and `h2` resets a stream
+//! whose authority is not a host and a port. The proxy ignores the authority, so this replaces its punctuation. Lengths,
+//! and so the HPACK table's size, stay the same.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::UnixStream;
+
+use super::address::Socket;
 
 const PREFACE_BYTES: u8 = 24;
 const FRAME_HEADER_BYTES: usize = 9;
@@ -54,7 +56,7 @@ impl FieldScanner {
                 self.number == 0
             }
             (FieldPart::Value, _) => {
-                if self.is_authority && *byte == b'%' {
+                if self.is_authority && !byte.is_ascii_alphanumeric() {
                     *byte = b'_';
                 }
                 self.number -= 1;
@@ -158,19 +160,19 @@ impl FrameScanner {
 }
 
 /// An accepted connection whose authorities are rewritten as they are read.
-pub struct AuthorityFilter {
-    socket: UnixStream,
+pub struct AuthorityFilter<S> {
+    socket: S,
     scanner: FrameScanner,
 }
 
-impl AuthorityFilter {
-    pub fn new(socket: UnixStream) -> Self {
+impl<S> AuthorityFilter<S> {
+    pub fn new(socket: S) -> Self {
         let scanner = FrameScanner::new();
         Self { socket, scanner }
     }
 }
 
-impl AsyncRead for AuthorityFilter {
+impl<S: Socket> AsyncRead for AuthorityFilter<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -183,7 +185,7 @@ impl AsyncRead for AuthorityFilter {
     }
 }
 
-impl AsyncWrite for AuthorityFilter {
+impl<S: Socket> AsyncWrite for AuthorityFilter<S> {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,

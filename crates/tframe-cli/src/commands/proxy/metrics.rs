@@ -19,12 +19,6 @@ pub struct RpcCounters {
     ended_counts: [AtomicU64; CODE_COUNT],
 }
 
-impl RpcCounters {
-    pub fn count_refusal(&self) {
-        self.ended_counts[Code::Unavailable as usize].fetch_add(1, Ordering::Relaxed);
-    }
-}
-
 /// Counts an RPC as open until it is dropped, and then under its status, or as cancelled without one.
 pub struct OpenRpc {
     counters: Arc<RpcCounters>,
@@ -36,6 +30,10 @@ impl OpenRpc {
         counters.open_count.fetch_add(1, Ordering::Relaxed);
         let code = Code::Cancelled;
         Self { counters, code }
+    }
+
+    pub fn set_code(&mut self, code: Code) {
+        self.code = code;
     }
 
     pub fn record_status(&mut self, metadata: &HeaderMap) {

@@ -3,7 +3,9 @@
 mod address;
 mod authority;
 mod backend;
+mod client_index;
 mod listener;
+mod messages;
 mod metrics;
 mod prefetch;
 mod relay;
@@ -15,16 +17,17 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tframe::attached::MetricsServer;
-use tframe::{Config, Endpoint, ReplicaSet, SendError};
+use tframe::{Config, Endpoint, ReplicaSet, SendError, TlsMode};
 use tframe_tonic::{MethodPattern, Transport};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use self::address::Address;
-use self::backend::BackendService;
+use self::backend::Backend;
 use self::listener::Listener;
 use self::metrics::{Metrics, ProxyStatus};
 use crate::endpoint::{ConfigOptions, StopFlag, raise_descriptor_limit, resolve_peer};
+use crate::log::write_line;
 
 /// Carry the gRPC of unchanged programs over tframe
 #[derive(clap::Args)]
@@ -57,6 +60,10 @@ pub struct Args {
     /// Pass the RPCs of every peer to the cleartext HTTP/2 gRPC server at IP:PORT or unix:PATH
     #[arg(long, value_name = "ADDRESS")]
     backend: Option<Address>,
+    /// Allow --backend with a --bind address that is not loopback, although --config neither requires TLS nor has
+    /// allowed_subnets; whoever reaches --bind can then call the backend
+    #[arg(long, requires = "backend")]
+    allow_remote_peers: bool,
     /// Name that peers see [default: ADDRESS@INCARNATION, new at each start]
     #[arg(long)]
     name: Option<String>,
@@ -92,6 +99,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         resolve_peer(target, Some(args.bind.ip()))?;
     }
     let mut config = args.config.load_config()?;
+    ensure!(
+        args.backend.is_none()
+            || args.bind.ip().to_canonical().is_loopback()
+            || (config.tls.as_ref()).is_some_and(|tls| tls.mode == TlsMode::Required)
+            || !config.allowed_subnets.is_empty()
+            || args.allow_remote_peers,
+        "--bind {} is not a loopback address, so every host that reaches it could call --backend; \
+         require TLS or set allowed_subnets in --config, or pass --allow-remote-peers",
+        args.bind
+    );
     let metrics_address = args.metrics_address.or(config.metrics_address.take());
     let config = Config {
         name: args.name.clone().or(config.name),
@@ -127,8 +144,8 @@ async fn run_proxy(
         addresses["metrics_address"] = address.to_string().into();
     }
     if let Some(address) = args.backend {
-        let service = BackendService::new(address, metrics.incoming.clone());
-        tokio::spawn(transport.serve(service));
+        let backend = Backend::new(address, metrics.incoming.clone());
+        tokio::spawn(transport.serve_with_factory(move |request| backend.create_service(request)));
     }
     let (stop_listening, listening_end) = tokio::sync::oneshot::channel::<()>();
     let mut listening = None;
@@ -171,10 +188,10 @@ async fn run_proxy(
         }
     };
     if timeout_at(deadline, drain).await.is_err() {
-        eprintln!(
+        write_line(format_args!(
             "warning: RPCs were still open after --drain-ms {}",
             args.drain_ms
-        );
+        ));
     }
     (transport.shut_down(deadline.saturating_duration_since(Instant::now()))).await;
     ensure!(!endpoint.is_superseded(), SendError::Superseded);
