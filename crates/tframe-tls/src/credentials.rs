@@ -12,7 +12,7 @@ use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ServerConfig};
 use tframe_proto::CipherSuite;
 
-use crate::certificate::{CertificateError, PeerCertificate};
+use crate::certificate::{CertificateError, PeerCertificate, parse_certificate};
 use crate::pem::{CredentialError, PemSource, PemSources};
 use crate::principal::Principal;
 use crate::roots::parse_roots;
@@ -24,24 +24,30 @@ pub(crate) const ALPN_PROTOCOL: &[u8] = b"tframe";
 const MAX_CHAIN_BYTES: usize = 12 << 10;
 
 impl PemSources {
-    /// Returns the chain with the certificate of `key` first, wherever a combined file has it.
+    /// Returns the chain with the certificate of `key` first, wherever a combined file has it. Of several
+    /// such certificates, it keeps the one that has begun at `now` and expires last.
     fn parse_chain(
         &self,
         key: Option<&dyn SigningKey>,
+        now: UnixTime,
     ) -> Result<Arc<[CertificateDer<'static>]>, CredentialError> {
-        let mut chain = self.certificate.parse_certificates()?;
+        let chain = self.certificate.parse_certificates()?;
         let length: usize = chain.iter().map(|certificate| certificate.len()).sum();
         if length > MAX_CHAIN_BYTES {
             let cause = format!("the chain has {length} bytes, and the limit is {MAX_CHAIN_BYTES}");
             return Err(self.certificate.build_error(cause));
         }
         let public_key = key.and_then(|key| key.public_key());
-        let leaf_index = chain.iter().position(|certificate| {
+        let (leaves, issuers): (Vec<_>, Vec<_>) = chain.into_iter().partition(|certificate| {
             (ParsedCertificate::try_from(certificate).ok())
                 .is_some_and(|parsed| Some(parsed.subject_public_key_info()) == public_key)
         });
-        chain[..=leaf_index.unwrap_or(0)].rotate_right(1);
-        Ok(chain.into())
+        let leaf = leaves.into_iter().max_by_key(|leaf| {
+            let validity = parse_certificate(leaf).ok()?.validity().clone();
+            let has_begun = validity.not_before.timestamp() <= now.as_secs() as i64;
+            Some((has_begun, validity.not_after.timestamp()))
+        });
+        Ok(leaf.into_iter().chain(issuers).collect())
     }
 
     fn load_key(&self, provider: &CryptoProvider) -> Result<Arc<dyn SigningKey>, CredentialError> {
@@ -77,12 +83,12 @@ impl Credentials {
     ) -> Result<Self, CredentialError> {
         let provider = create_provider(min_suite);
         let key = sources.load_key(&provider);
+        let now = read_time(&*clock);
         let (chain, roots) = (
-            sources.parse_chain(key.as_deref().ok())?,
+            sources.parse_chain(key.as_deref().ok(), now)?,
             parse_roots(&sources.trust_roots)?,
         );
         let trust = Arc::new(Trust::new(roots, &provider));
-        let now = read_time(&*clock);
         let own_certificate = trust.verify_own_chain(&chain, now).map_err(|error| {
             let roots = sources.trust_roots.get_origin();
             (sources.certificate).build_error(format!("{error} (verified with {roots})"))

@@ -58,6 +58,23 @@ fn principal_is_the_only_uri_or_else_the_first_dns_name() {
 }
 
 #[test]
+fn latest_valid_certificate_of_the_key_is_the_leaf_in_any_order() {
+    let (authority, key) = (Authority::new("root"), KeyPair::generate().unwrap());
+    let mut all_texts = [(2030, 2032), (2030, 2035), (2033, 2040)].map(|(start_year, end_year)| {
+        let mut parameters = describe_leaf(&[SEARCH]);
+        parameters.not_before = rcgen::date_time_ymd(start_year, 1, 1);
+        parameters.not_after = rcgen::date_time_ymd(end_year, 1, 1);
+        authority.issue_with(&parameters, &key)
+    });
+    for _ in 0..all_texts.len() {
+        all_texts.rotate_left(1);
+        let mut texts = all_texts[0].clone();
+        texts.certificate = all_texts.iter().map(|each| &*each.certificate).collect();
+        assert_eq!(texts.load().get_valid_until(), get_time(2035));
+    }
+}
+
+#[test]
 fn private_extension_may_have_a_long_identifier() {
     let mut parameters = describe_leaf(&[SEARCH]);
     let extension = CustomExtension::from_oid_content(&[2, 25, u64::MAX], vec![5, 0]);
