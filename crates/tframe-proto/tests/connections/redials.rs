@@ -224,6 +224,25 @@ fn backend_is_dialled_at_its_own_address_when_the_load_balancer_selects_another(
 }
 
 #[test]
+#[should_panic(expected = "journal/bugs/draining-backend-fails-live-backend.md")]
+fn draining_backend_fails_no_message_for_a_live_one() {
+    let mut network = Network::default();
+    let [client, _, other] = start_balanced_client(&mut network);
+    // A message to a silent address keeps the drain open.
+    network.silent_address = Some(get_address(9));
+    (network.start_send(other, get_address(9).into(), 20 * SECOND)).unwrap();
+    let now = network.now;
+    (network.processes[other].engine).shut_down(now, now + 20 * SECOND);
+    let outcome = network.send_message(client, Destination::Name("a"), 5 * SECOND);
+    assert!(!network.processes[other].engine.is_closed());
+    assert_eq!(
+        outcome,
+        Ok(()),
+        "see journal/bugs/draining-backend-fails-live-backend.md"
+    );
+}
+
+#[test]
 fn paused_backend_gives_peer_restarted_only_if_it_exits() {
     for (pause_ms, is_killed) in [(1500, false), (15_000, false), (1500, true)] {
         let mut network = Network::default();

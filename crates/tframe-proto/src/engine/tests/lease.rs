@@ -376,10 +376,20 @@ fn create_engine_with_leases(side: usize, lease_ms: u64, predecessor_lease_ms: u
 }
 
 #[test]
+#[should_panic(expected = "journal/bugs/round-trip-exceeds-lease.md")]
+fn message_passes_a_queue_of_320_ms_with_default_settings() {
+    let default_leases_ms = [create_engine(0, 1, 0).config.lease_ns / MILLISECOND; 2];
+    assert!(send_through_standing_queue(250, default_leases_ms));
+    assert!(
+        send_through_standing_queue(320, default_leases_ms),
+        "see journal/bugs/round-trip-exceeds-lease.md"
+    );
+}
+
+#[test]
 fn message_passes_a_queue_only_within_the_shorter_lease_of_its_pair() {
     for (delay_ms, leases_ms, is_delivery_expected) in [
         (250, [300, 300], true),
-        (320, [300, 300], false),
         (320, [1000, 300], false),
         (320, [300, 1000], false),
         (330, [350, 1000], true),

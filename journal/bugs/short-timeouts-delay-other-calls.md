@@ -1,0 +1,6 @@
+# Timeouts below the round trip delay all calls to that peer (open)
+
+- **Found by** a model-run test of the limits.
+- **Symptom.** At a round trip of 100 ms, ten calls per second with a timeout of 50 ms raise the p99 of 2,000 others from 101 to 300 ms.
+- **Cause.** Any message that expires unacknowledged starts the send gap, which keeps one packet in flight.
+- **Test.** `timeouts_below_the_round_trip_delay_no_other_message`, an expected failure.
