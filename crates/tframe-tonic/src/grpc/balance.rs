@@ -36,6 +36,9 @@ impl AttemptError for FailedAttempt {
         let (reason, delivery) = match *self {
             Self::Error(StreamError::CallFailed(failure)) => return failure,
             Self::Error(StreamError::Draining) => (FailureReason::Unreachable, Delivery::No),
+            Self::Error(StreamError::Overloaded | StreamError::TooManyStreams) => {
+                (FailureReason::Backpressure, Delivery::No)
+            }
             Self::Error(error) if error.is_undelivered() => (FailureReason::Rejected, Delivery::No),
             Self::Error(StreamError::DeadlineExceeded) => (FailureReason::Cancelled, Delivery::Yes),
             Self::Error(_) | Self::Unavailable(_) => (FailureReason::ReplyFailed, Delivery::Yes),

@@ -13,6 +13,7 @@ use tonic::Status;
 use tonic::body::Body;
 use tower_service::Service;
 
+use super::addresses::AddressList;
 use super::balance::open_balanced_rpc;
 use super::body::BodySource;
 use super::client::{
@@ -34,6 +35,10 @@ pub struct Channel(Arc<Route>);
 pub enum Target {
     Address(SocketAddr),
     FailFastAddress(SocketAddr),
+    AddressList {
+        list: Arc<AddressList>,
+        is_fail_fast: bool,
+    },
     Replicas(ReplicaSet),
 }
 
@@ -54,7 +59,8 @@ impl Channel {
     }
 
     /// Binds an endpoint on a free port, and returns its channel to `server`. A host name is resolved once,
-    /// by the blocking system resolver.
+    /// by the blocking system resolver. If it has several addresses, RPCs try them in order and stay with one that
+    /// they reach. Each IP version then has its own endpoint.
     ///
     /// A process with several servers should bind one [`Transport`], and create all channels from it.
     ///
@@ -62,7 +68,16 @@ impl Channel {
     ///
     /// Outside a tokio runtime.
     pub fn connect(server: impl ToSocketAddrs, config: &Config) -> Result<Self, BindError> {
-        let address = tframe::resolve(server).map_err(BindError::Resolve)?;
+        let addresses = Vec::from_iter(server.to_socket_addrs().map_err(BindError::Resolve)?);
+        if addresses.len() > 1 {
+            let list = Arc::new(AddressList::bind(&addresses, config)?);
+            let (transport, is_fail_fast) = (list.get_selected_transport().clone(), false);
+            return Ok(Self::new(
+                transport,
+                Target::AddressList { list, is_fail_fast },
+            ));
+        }
+        let address = tframe::resolve(&addresses[..]).map_err(BindError::Resolve)?;
         let endpoint = Endpoint::bind_client(address, config)?;
         Ok(Transport::new(endpoint).create_channel(address))
     }
@@ -75,6 +90,10 @@ impl Channel {
             Target::Address(address) | Target::FailFastAddress(address) => {
                 Target::FailFastAddress(address)
             }
+            Target::AddressList { list, .. } => Target::AddressList {
+                list,
+                is_fail_fast: true,
+            },
             Target::Replicas(replicas) => Target::Replicas(replicas.with_fail_fast()),
         };
         Self(route.into())
@@ -101,7 +120,10 @@ impl Channel {
 
     /// Returns the transport that carries the channel.
     pub fn get_transport(&self) -> &Transport {
-        &self.0.transport
+        match &self.0.target {
+            Target::AddressList { list, .. } => list.get_selected_transport(),
+            _ => &self.0.transport,
+        }
     }
 
     /// An RPC to one address whose queue has capacity needs no boxed future, and frees its request at once.
@@ -119,6 +141,12 @@ impl Channel {
                 shared.endpoint.with_timeout(timeout).with_fail_fast(),
                 *address,
             ),
+            Target::AddressList { list, is_fail_fast } => {
+                let (list, is_fail_fast) = (list.clone(), *is_fail_fast);
+                return Step::Answering(Box::pin(async move {
+                    list.open_rpc(message, deadline, is_fail_fast).await
+                }));
+            }
             Target::Replicas(replicas) => {
                 let (shared, mut replicas) = (shared.clone(), replicas.clone());
                 if is_idempotent {

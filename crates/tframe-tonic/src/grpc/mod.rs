@@ -1,5 +1,6 @@
 //! gRPC's HTTP messages on opening calls and streams.
 
+mod addresses;
 mod balance;
 mod body;
 mod channel;

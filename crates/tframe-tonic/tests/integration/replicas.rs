@@ -12,6 +12,7 @@ use http::{Request, Response};
 use http_body::Frame;
 use http_body_util::Full;
 use tframe_tonic::{Channel, StreamError, Transport, is_undelivered};
+use tokio::net::TcpSocket;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tonic::body::Body;
@@ -355,6 +356,41 @@ async fn response_stream_stays_with_its_replica_and_is_never_repeated() {
     start_server(&fixture.pair, index, service_fn(echo_body)).await;
     assert_eq!(read_body(body).await.unwrap_err().code(), Code::Unavailable);
     assert!(fixture.exchanges.is_empty());
+}
+
+#[tokio::test]
+async fn channel_reaches_a_server_at_any_address_of_its_name() {
+    let config = tframe::Config {
+        tcp_only: true,
+        ..Default::default()
+    };
+    let server = Transport::bind("127.0.0.1:0", &config).unwrap();
+    tokio::spawn(server.serve(service_fn(echo_body)));
+    let address = server.get_endpoint().get_info().address;
+    // These sockets do not listen, so their ports refuse connections. A host may lack IPv6.
+    let sockets = Vec::from_iter(["[::1]:0", "127.0.0.1:0"].into_iter().filter_map(|text| {
+        let address: SocketAddr = text.parse().unwrap();
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        };
+        socket.ok().filter(|socket| socket.bind(address).is_ok())
+    }));
+    let closed_addresses = sockets.iter().map(|socket| socket.local_addr().unwrap());
+    let addresses = Vec::from_iter(closed_addresses.chain([address]));
+    let channel = Channel::connect(&addresses[..], &config).unwrap();
+    for length in [200_000, 400] {
+        check_echo(&channel, length).await;
+    }
+    assert!(
+        channel
+            .get_transport()
+            .get_endpoint()
+            .get_info()
+            .address
+            .is_ipv4()
+    );
 }
 
 #[tokio::test]

@@ -26,6 +26,11 @@ const REFUSAL: Failure = Failure {
     delivery: Delivery::No,
 };
 
+const OVERLOAD: Failure = Failure {
+    reason: FailureReason::Backpressure,
+    delivery: Delivery::No,
+};
+
 /// The error of an attempt in [`ReplicaSet::run_attempts`].
 pub trait AttemptError: From<Failure> {
     /// Returns the reason and the delivery, which decide whether the call is repeated.
@@ -172,7 +177,11 @@ impl ReplicaSet {
                 }
                 Either::Right(_) => (may_start, budget) = (true, Some(hedge_budget)),
                 Either::Left((None, _)) => {
-                    if !may_start || !history.readmit_replica(&self.endpoint, deadline).await {
+                    // An overloaded caller must learn that at once, and not wait for a replica that is down.
+                    if !may_start
+                        || (error.as_ref()).is_some_and(|error| error.get_failure() == OVERLOAD)
+                        || !history.readmit_replica(&self.endpoint, deadline).await
+                    {
                         return Err(error.unwrap_or_else(|| REFUSAL.into()));
                     }
                 }
@@ -189,9 +198,11 @@ impl ReplicaSet {
 
 /// Orders errors by how close their attempts came to a delivery.
 fn rank_delivery(error: &impl AttemptError) -> u8 {
-    match error.get_failure().delivery {
-        Delivery::No => 0,
-        Delivery::Unknown => 1,
-        Delivery::Yes => 2,
+    let failure = error.get_failure();
+    match failure.delivery {
+        Delivery::No if failure == REFUSAL => 0,
+        Delivery::No => 1,
+        Delivery::Unknown => 2,
+        Delivery::Yes => 3,
     }
 }

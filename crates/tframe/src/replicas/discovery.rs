@@ -10,6 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt};
+use parking_lot::Mutex;
 use tower::discover::{Change, Discover};
 
 use super::ReplicaSet;
@@ -28,8 +29,8 @@ impl ReplicaSet {
         Self::resolve_all(endpoint, vec![name], interval)
     }
 
-    /// Like [`resolve`](Self::resolve), for the addresses of several names. A failed lookup keeps the previous
-    /// addresses of its name, and the other names still change.
+    /// Like [`resolve`](Self::resolve), for the addresses of several names. Each has its own thread. A failed or slow
+    /// lookup keeps the previous addresses of its name, and the other names still change.
     pub fn resolve_all(
         endpoint: &Endpoint,
         names: Vec<impl ToSocketAddrs + Send + 'static>,
@@ -37,26 +38,30 @@ impl ReplicaSet {
     ) -> io::Result<Self> {
         let info = endpoint.get_info().clone();
         let lookups = names.iter().map(|name| info.resolve_peers(name));
-        let mut address_lists = lookups.collect::<io::Result<Vec<_>>>()?;
+        let address_lists = lookups.collect::<io::Result<Vec<_>>>()?;
         let replicas = Self::new(endpoint, address_lists.concat());
-        // The thread has no handle, which would keep the endpoint open.
-        let shared = Arc::downgrade(&replicas.shared);
-        let repeat_lookups = move || loop {
-            thread::sleep(interval);
-            let Some(shared) = shared.upgrade() else {
-                return;
-            };
-            for (name, address_list) in names.iter().zip(&mut address_lists) {
-                match info.resolve_peers(name) {
-                    Ok(addresses) => *address_list = addresses,
+        let address_lists = Arc::new(Mutex::new(address_lists));
+        for (index, name) in names.into_iter().enumerate() {
+            // The thread has no handle, which would keep the endpoint open.
+            let shared = Arc::downgrade(&replicas.shared);
+            let (info, address_lists) = (info.clone(), address_lists.clone());
+            let repeat_lookups = move || loop {
+                thread::sleep(interval);
+                let Some(shared) = shared.upgrade() else {
+                    return;
+                };
+                let result = info.resolve_peers(&name);
+                let mut address_lists = address_lists.lock();
+                match result {
+                    Ok(addresses) => address_lists[index] = addresses,
                     Err(error) => {
-                        tracing::warn!(target: "tframe", %error, kept = ?address_list, "cannot resolve the replicas")
+                        tracing::warn!(target: "tframe", %error, kept = ?address_lists[index], "cannot resolve the replicas")
                     }
                 }
-            }
-            shared.table.lock().set_addresses(address_lists.concat());
-        };
-        (thread::Builder::new().name("tframe-resolve".into())).spawn(repeat_lookups)?;
+                shared.table.lock().set_addresses(address_lists.concat());
+            };
+            (thread::Builder::new().name("tframe-resolve".into())).spawn(repeat_lookups)?;
+        }
         Ok(replicas)
     }
 

@@ -331,3 +331,41 @@ fn failed_lookup_of_one_name_does_not_delay_the_change_of_another() {
         replicas.list_addresses() == [addresses[0], addresses[2]]
     });
 }
+
+#[test]
+fn blocked_lookup_of_one_name_does_not_delay_the_change_of_another() {
+    let Fixture {
+        client, servers, ..
+    } = &Fixture::new();
+    let addresses = servers.each_ref().map(get_address);
+    let names = [0, 1].map(|index| ChangingName(Arc::new(Mutex::new((vec![addresses[index]], 0)))));
+    let replicas =
+        ReplicaSet::resolve_all(client, names.to_vec(), Duration::from_millis(1)).unwrap();
+    let _blocked_name = names[0].0.lock().unwrap();
+    // One change could belong to a round of lookups that has already passed the first name.
+    for address in [addresses[2], addresses[1]] {
+        names[1].0.lock().unwrap().0 = vec![address];
+        wait_until("the second name has changed", || {
+            replicas.list_addresses() == [addresses[0], address]
+        });
+    }
+}
+
+#[test]
+fn overload_is_reported_without_a_wait_for_a_replica_that_is_down() {
+    let Fixture { replicas, .. } = &Fixture::new();
+    // Every replica would answer a probe, and then get a second attempt.
+    for overloaded_index in 0..3 {
+        let mut attempt_count = 0;
+        let result = block_on(replicas.run_attempts(|_, _| {
+            let failure = if attempt_count == overloaded_index {
+                OVERLOAD
+            } else {
+                REFUSAL
+            };
+            attempt_count += 1;
+            async move { Err::<(), _>(failure) }
+        }));
+        assert_eq!((result, attempt_count), (Err(OVERLOAD), 3));
+    }
+}
