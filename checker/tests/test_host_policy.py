@@ -270,6 +270,17 @@ def test_framing_resumes_on_a_recreated_interface(lab: Lab, role: str) -> None:
     exchange_framed_messages(lab, pair)
 
 
+def test_xdp_framing_resumes_on_an_interface_that_returns_with_its_index(lab: Lab) -> None:
+    network, cluster = lab.create_network(), lab.cluster
+    host = network.hosts[1]
+    client = cluster.start_process("client", network.hosts[0])
+    server = cluster.start_process("server", host, config='device = "xdp"')
+    pair = Pair(client, server, by_address(server), by_name(client))
+    lab.connect_pair(pair)
+    network.unregister_interface(host)
+    lab.wait_for_path(pair, CONFIRMED_FRAMED, 20)
+
+
 @pytest.mark.parametrize("role", ["client", "server"])
 def test_framing_with_packets_that_arrive_on_a_second_interface(lab: Lab, role: str) -> None:
     network = lab.create_network()

@@ -138,6 +138,19 @@ class Network:
         self.wire.run_ip(f"link delete h{host.index}", f"link delete r{host.index}")
         self._attach_host(host)
 
+    def unregister_interface(self, host: Host) -> None:
+        """Moves the interface of host to another namespace and back, which keeps its index."""
+        spare = self.create_container(host).namespace
+        routes = host.namespace.run_command("ip route show default")
+        addresses = host.namespace.run_command(f"ip -4 -brief address show {HOST_INTERFACE}").split()[2:]
+        host.namespace.run_ip(f"link set {HOST_INTERFACE} netns {spare.path}")
+        spare.run_ip(f"link set {HOST_INTERFACE} netns {host.namespace.path}")
+        host.namespace.run_ip(
+            *(f"address add {address} dev {HOST_INTERFACE}" for address in addresses),
+            f"link set {HOST_INTERFACE} up",
+            *(f"route add {route}" for route in routes.splitlines()),
+        )
+
     def add_second_interface(self, host: Host) -> tuple[str, str]:
         """Links host to the router as `second`, with no route. Returns their addresses on that link."""
         address, gateway = f"10.87.{host.index}.2", f"10.87.{host.index}.1"

@@ -5,9 +5,11 @@ mod setup;
 mod socket;
 
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 
 pub(crate) use self::setup::XdpGroup;
 use self::socket::{MAX_FRAME_BYTES, XdpSocket};
+use crate::bpf::Map;
 use crate::headers::{self, ETHERNET_HEADER_BYTES};
 use crate::interface::Interface;
 use crate::route::NextHop;
@@ -20,6 +22,8 @@ const BATCH_PACKETS: u32 = 32;
 pub(crate) struct XdpPath {
     sockets: Vec<XdpSocket>,
     interface_index: u32,
+    /// The program's map from queues to the sockets of all engines, and its length.
+    socket_map: Option<(Arc<Map<4>>, u32)>,
 
     /// Whether a local sender's packets can arrive with the checksum left to offload.
     is_virtual: bool,
@@ -29,8 +33,9 @@ pub(crate) struct XdpPath {
 }
 
 impl XdpPath {
-    fn new(interface: &Interface) -> Self {
+    fn new(interface: &Interface, socket_map: &Arc<Map<4>>) -> Self {
         Self {
+            socket_map: Some((socket_map.clone(), interface.receive_queue_count as u32)),
             interface_index: interface.index,
             is_virtual: !interface.is_on_pci_bus,
             ..Self::default()
@@ -77,6 +82,7 @@ impl XdpPath {
         };
         let length = ETHERNET_HEADER_BYTES + packet.headers.len() + packet.payload_bytes;
         if self.is_receive_only
+            || socket.is_unbound
             || next_hop.interface_index != self.interface_index
             || length > MAX_FRAME_BYTES
         {
@@ -100,6 +106,19 @@ impl XdpPath {
     pub(crate) fn flush(&mut self) {
         if self.has_queued_frames {
             self.has_queued_frames = self.sockets[0].flush();
+            if self.sockets[0].is_unbound {
+                self.stop_redirection();
+            }
+        }
+    }
+
+    /// The program stays on an interface that moves between namespaces. It drops what it redirects to
+    /// an unbound socket, and passes the packets of a queue without one to the packet socket.
+    #[cold]
+    fn stop_redirection(&mut self) {
+        if let Some((map, queue_count)) = self.socket_map.take() {
+            // A queue may have no entry.
+            (0..queue_count).for_each(|queue| _ = map.set_value(queue.to_ne_bytes(), None));
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::XdpPath;
@@ -68,8 +69,10 @@ impl XdpGroup {
         };
         let hardware_ring_length = ethtool::get_receive_ring_length(&interface.name).unwrap_or(0);
 
-        let mut paths: Vec<_> = (0..engine_count).map(|_| XdpPath::new(interface)).collect();
-        let sockets = Map::create_socket_array(queue_count)?;
+        let sockets = Arc::new(Map::create_socket_array(queue_count)?);
+        let mut paths: Vec<_> = (0..engine_count)
+            .map(|_| XdpPath::new(interface, &sockets))
+            .collect();
         for (index, &queue) in queues.iter().enumerate() {
             let open =
                 || XdpSocket::open(interface.index, queue, hardware_ring_length, is_dedicated);
@@ -95,16 +98,20 @@ impl XdpGroup {
             MAX_FRAME_BYTES,
             is_zero_copy,
         )?;
+        // A killed process can release its queues before its program.
+        let attach_program = |hook| {
+            let attach = || program.attach(interface.index, hook);
+            sys::retry_on_error(io::ErrorKind::ResourceBusy, BIND_TIMEOUT, attach)
+        };
         let native_link = if interface.uses_generic_xdp() {
             Err(io::ErrorKind::Unsupported.into())
         } else {
-            program.attach(interface.index, Hook::NativeXdp)
+            attach_program(Hook::NativeXdp)
         };
         let (program_link, mode) = match native_link {
-            Err(error) if error.kind() == io::ErrorKind::Unsupported && !is_zero_copy => (
-                program.attach(interface.index, Hook::GenericXdp)?,
-                "generic copy",
-            ),
+            Err(error) if error.kind() == io::ErrorKind::Unsupported && !is_zero_copy => {
+                (attach_program(Hook::GenericXdp)?, "generic copy")
+            }
             result => (
                 result?,
                 if is_zero_copy {

@@ -131,6 +131,8 @@ pub(super) struct XdpSocket {
     is_busy_polling: bool,
     pub(super) is_zero_copy: bool,
     pub(super) dropped_packets: u64,
+    /// The interface was unregistered. The socket stays unusable even if its index returns.
+    pub(super) is_unbound: bool,
 }
 
 impl XdpSocket {
@@ -207,6 +209,7 @@ impl XdpSocket {
             is_busy_polling: is_dedicated,
             is_zero_copy: false,
             dropped_packets: 0,
+            is_unbound: false,
         };
         addresses.for_each(|address| this.fill.push(address));
         this.fill.publish();
@@ -320,7 +323,13 @@ impl XdpSocket {
         while queued_count != 0 && (!self.is_zero_copy || self.transmit.needs_wakeup()) {
             match rustix::net::send(&self.socket, &[], SendFlags::DONTWAIT) {
                 Err(Errno::BUSY) => self.dropped_packets += 1,
-                Err(Errno::NETDOWN | Errno::NXIO) => is_link_up = false,
+                Err(Errno::NETDOWN) => is_link_up = false,
+                // Drivers also return this while they reconfigure a queue, without a socket error.
+                Err(Errno::NXIO) => {
+                    is_link_up = false;
+                    self.is_unbound |=
+                        rustix::net::sockopt::socket_error(&self.socket) == Ok(Err(Errno::NETDOWN));
+                }
                 _ => {}
             }
             let previous_count = std::mem::replace(&mut queued_count, self.count_queued());

@@ -74,6 +74,29 @@ fn carries_ipv6() {
 }
 
 #[test]
+fn waits_for_the_program_of_a_predecessor() {
+    use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
+    if !namespace::isolate_test() || !check_permission() {
+        return;
+    }
+    let _peer = create_link(IPV4, 1500);
+    let predecessor = open_xdp(IPV4[0]);
+    let is_xdp_link = |descriptor: &i32| {
+        std::fs::read_to_string(format!("/proc/self/fdinfo/{descriptor}"))
+            .is_ok_and(|text| text.contains("link_type:\txdp"))
+    };
+    let process = pidfd_open(getpid(), PidfdFlags::empty()).unwrap();
+    let descriptor = (0..1024).find(is_xdp_link).unwrap();
+    let link = pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty()).unwrap();
+    drop(predecessor);
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        drop(link);
+    });
+    assert_eq!(open_xdp(IPV4[0]).info.kind, DeviceKind::Xdp);
+}
+
+#[test]
 fn passes_kernel_connections() {
     if namespace::isolate_test() && check_permission() {
         check_plain_client(IPV4, &DeviceChoice::Xdp);
