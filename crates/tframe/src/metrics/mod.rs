@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use crate::{BindError, DaemonStatus, Monitor};
 
 const MAX_REQUEST_BYTES: usize = 8192;
-/// Limits the time to read a request, and the time to write a response.
+/// Limits the time to read a request, and the time for which a response makes no progress.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A further connection closes the oldest.
 const MAX_CONNECTIONS: usize = 64;
@@ -138,13 +138,15 @@ fn serve_connection(
     let source = source.lock().unwrap_or_else(PoisonError::into_inner);
     let (status, content_type, body) =
         match request.as_ref().map(|(method, path)| (&**method, &**path)) {
-            Some(("GET", "/metrics")) => (
+            Some(("GET" | "HEAD", "/metrics")) => (
                 "200 OK",
                 "text/plain; version=0.0.4; charset=utf-8",
                 source.format_metrics(),
             ),
-            Some(("GET", "/status")) => ("200 OK", "application/json", source.format_status()?),
-            Some(("GET", "/health")) => match source.get_down_reason() {
+            Some(("GET" | "HEAD", "/status")) => {
+                ("200 OK", "application/json", source.format_status()?)
+            }
+            Some(("GET" | "HEAD", "/health")) => match source.get_down_reason() {
                 None => ("200 OK", "text/plain", "ok\n".into()),
                 Some(reason) => (
                     "503 Service Unavailable",
@@ -164,18 +166,17 @@ fn serve_connection(
             ),
         };
     drop(source);
+    let length = body.len();
+    let body = match request {
+        Some((method, _)) if method == "HEAD" => "",
+        _ => &body,
+    };
     let response = format!(
-        "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\
-         X-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n{body}",
-        body.len()
+        "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {length}\r\n\
+         X-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n{body}"
     );
-    let deadline = Instant::now() + TRANSFER_TIMEOUT;
-    let mut unsent = response.as_bytes();
-    while !unsent.is_empty() {
-        connection.set_write_timeout(Some(get_remaining_time(deadline)?))?;
-        unsent = &unsent[connection.write(unsent)?..];
-    }
-    Ok(())
+    connection.set_write_timeout(Some(TRANSFER_TIMEOUT))?;
+    connection.write_all(response.as_bytes())
 }
 
 /// Returns the method and the path without its query, or `None` for a malformed request.
@@ -206,4 +207,43 @@ fn get_remaining_time(deadline: Instant) -> io::Result<Duration> {
     deadline
         .checked_duration_since(Instant::now())
         .ok_or(io::ErrorKind::TimedOut.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE_BYTES: usize = 64 << 20;
+
+    struct LargePage;
+
+    impl StatusSource for LargePage {
+        fn format_metrics(&self) -> String {
+            "x".repeat(PAGE_BYTES)
+        }
+
+        fn format_status(&self) -> io::Result<String> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+    }
+
+    #[test]
+    fn client_that_keeps_reading_gets_a_page_that_outlasts_the_timeout() {
+        let (listener, address) = MetricsServer::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let _server = MetricsServer::start(listener, LargePage).unwrap();
+        let mut connection = TcpStream::connect(address).unwrap();
+        connection
+            .write_all(b"GET /metrics HTTP/1.0\r\n\r\n")
+            .unwrap();
+        let mut response = Vec::new();
+        while (&connection)
+            .take(1 << 20)
+            .read_to_end(&mut response)
+            .unwrap()
+            > 0
+        {
+            thread::sleep(TRANSFER_TIMEOUT / 32);
+        }
+        assert!(response.len() > PAGE_BYTES, "{}", response.len());
+    }
 }

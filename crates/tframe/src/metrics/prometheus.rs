@@ -57,22 +57,23 @@ impl EndpointStatus {
     pub fn format_prometheus(&self) -> String {
         let add_labels = |(index, engine)| (format!(r#"engine="{index}""#), engine);
         let series = Vec::from_iter(self.engines.iter().enumerate().map(add_labels));
-        fmt::from_fn(|text| write_endpoints(text, self.is_up(), [self], &series)).to_string()
+        let endpoints = [(format!(r#"address="{}""#, self.address), self)];
+        fmt::from_fn(|text| write_endpoints(text, self.is_up(), &endpoints, &series)).to_string()
     }
 }
 
-/// Writes the families that the library and the daemon share.
-fn write_endpoints<'a>(
+/// Writes the families that the library and the daemon share. `endpoints` has each one's labels.
+fn write_endpoints(
     text: &mut Formatter,
     is_up: bool,
-    endpoints: impl IntoIterator<Item = &'a EndpointStatus> + Clone,
+    endpoints: &[(String, &EndpointStatus)],
     series: &Series,
 ) -> fmt::Result {
     write_header(
         text,
         "up",
         "gauge",
-        "0 if an attached endpoint has no daemon that answers.",
+        "0 if the endpoint is superseded, or is attached and has no daemon that answers.",
     )?;
     writeln!(text, "tframe_up {}", u8::from(is_up))?;
     write_header(
@@ -87,7 +88,7 @@ fn write_endpoints<'a>(
         address,
         device,
         ..
-    } in endpoints.clone()
+    } in endpoints.iter().map(|&(_, endpoint)| endpoint)
     {
         let [name, incarnation, device] =
             [name, incarnation, device].map(|value| escape_label(value));
@@ -98,17 +99,13 @@ fn write_endpoints<'a>(
     }
 
     for (name, help, get_value) in TLS_GAUGES {
-        let credentials = (endpoints.clone().into_iter())
-            .filter_map(|endpoint| Some((endpoint.address, endpoint.tls.as_ref()?)));
-        for (index, (address, tls)) in credentials.enumerate() {
+        let credentials = (endpoints.iter())
+            .filter_map(|(labels, endpoint)| Some((labels, endpoint.tls.as_ref()?)));
+        for (index, (labels, tls)) in credentials.enumerate() {
             if index == 0 {
                 write_header(text, name, "gauge", help)?;
             }
-            writeln!(
-                text,
-                r#"tframe_{name}{{address="{address}"}} {}"#,
-                get_value(tls)
-            )?;
+            writeln!(text, r#"tframe_{name}{{{labels}}} {}"#, get_value(tls))?;
         }
     }
 
@@ -238,16 +235,16 @@ impl DaemonStatus {
                 *busy_ns as f64 / 1e9
             )?;
         }
-        let endpoints = self.clients.iter().map(|client| &client.endpoint);
-        let (mut series, mut engine_counts) = (Vec::new(), FxHashMap::default());
-        for EndpointStatus {
-            name,
-            incarnation,
-            address,
-            engines,
-            ..
-        } in endpoints.clone()
-        {
+        let (mut endpoints, mut series) = (Vec::new(), Vec::new());
+        let mut engine_counts = FxHashMap::default();
+        for endpoint in self.clients.iter().map(|client| &client.endpoint) {
+            let EndpointStatus {
+                name,
+                incarnation,
+                address,
+                engines,
+                ..
+            } = endpoint;
             // A default name would start new series at each restart.
             let name = if name.ends_with(incarnation) {
                 ""
@@ -256,16 +253,16 @@ impl DaemonStatus {
             };
             // Clients in different network namespaces can have one address.
             let index = engine_counts.entry((name, address)).or_insert(0);
+            let name = escape_label(name);
+            let format_labels =
+                |index| format!(r#"name="{name}",address="{address}",engine="{index}""#);
+            endpoints.push((format_labels(*index), endpoint));
             for engine in engines {
-                let name = escape_label(name);
-                series.push((
-                    format!(r#"name="{name}",address="{address}",engine="{index}""#),
-                    engine,
-                ));
+                series.push((format_labels(*index), engine));
                 *index += 1;
             }
         }
-        write_endpoints(text, true, endpoints, &series)
+        write_endpoints(text, true, &endpoints, &series)
     }
 }
 

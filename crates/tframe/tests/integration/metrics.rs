@@ -85,6 +85,14 @@ fn listener_survives_bad_clients_and_closes_with_the_endpoint() {
 }
 
 #[test]
+fn head_request_gets_the_headers_of_a_get_request() {
+    let (_pair, address) = start_pair();
+    let [head, get] = ["HEAD", "GET"]
+        .map(|method| exchange(address, &format!("{method} /health HTTP/1.0\r\n\r\n")));
+    assert_eq!(head + "ok\n", get);
+}
+
+#[test]
 fn silent_connections_do_not_delay_a_request() {
     let (_pair, address) = start_pair();
     let silent_clients: Vec<_> = (0..100)
