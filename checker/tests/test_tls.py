@@ -325,3 +325,42 @@ def test_private_key_goes_to_an_unmapped_user_only_in_a_directory_that_no_other_
     result = run_tframe(lab, host, arguments, config, wrapper="unshare --user --map-root-user")
     assert result.returncode == int(not is_accepted), result.stderr
     assert is_accepted or "does not get tls.private_key" in result.stderr
+
+
+def start_attached_client(lab: Lab, daemon: Daemon, host: Host, config: str) -> None:
+    lab.cluster.start_process(
+        f"client{len(lab.cluster.processes)}",
+        host,
+        config=f'daemon = "{daemon.socket_path}"\n{config}',
+        has_default_name=True,
+    )
+
+
+def test_daemon_labels_the_certificates_of_clients_with_one_address_apart(
+    lab: Lab, authority: Authority
+) -> None:
+    network = lab.create_network(1)
+    host = network.hosts[0]
+    daemon = Daemon(lab, host, STATUS_CONFIG)
+    for config in issue_pair(authority):
+        container = Host(host.index, network.create_container(host).namespace, "127.0.0.1")
+        container.namespace.run_ip("link set lo up")
+        start_attached_client(lab, daemon, container, f"tcp_only = true\n{config}")
+    lines = host.namespace.fetch_page(STATUS_PORT, "/metrics").splitlines()
+    series = [
+        line.split()[0] for line in lines if line.startswith(("tframe_tls_expiry", "tframe_tls_reload"))
+    ]
+    assert len(set(series)) == len(series) == 4, series
+
+
+@pytest.mark.parametrize("has_entry", [False, True])
+def test_doctor_checks_that_the_peer_accepts_the_name(
+    lab: Lab, authority: Authority, has_entry: bool
+) -> None:
+    network, (client_config, server_config) = lab.create_network(), issue_pair(authority)
+    owners = f'tls.name_owners = {{ "shard-" = "{CLIENT}" }}'
+    server = lab.cluster.start_process(SERVER, network.hosts[1], config=server_config + owners * has_entry)
+    config = f'name = "shard-1"\n{client_config}{owners}'
+    result = run_tframe(lab, network.hosts[0], f"doctor --json {server.address}", config)
+    verdicts = [each["verdict"] for each in json.loads(result.stdout)["findings"] if each["check"] == "tls"]
+    assert ("failure" not in verdicts) == has_entry, result.stdout

@@ -11,7 +11,7 @@ import pytest
 
 from tframe_checker.known_issues import require_promise
 from tframe_checker.lab import Lab
-from tframe_checker.network import TAGGED, Host, Network
+from tframe_checker.network import PORT, TAGGED, Host, Network
 
 
 def run_doctor(lab: Lab, host: Host, arguments: str) -> tuple[str | None, dict[str, dict[str, Any]]]:
@@ -36,6 +36,15 @@ def test_doctor_accepts_a_file_that_drops_capabilities(lab: Lab) -> None:
     mode, findings = run_doctor(lab, network.hosts[0], f"{server.address} --config {path}")
     assert mode == "tagged", findings
     assert "failure" not in {finding["verdict"] for finding in findings.values()}
+
+
+def test_doctor_names_its_own_allowed_subnets(lab: Lab) -> None:
+    network = lab.create_network()
+    server = lab.cluster.start_process("server", network.hosts[1])
+    path = write_config(lab, f'allowed_subnets = ["{network.hosts[0].address}/32"]')
+    mode, findings = run_doctor(lab, network.hosts[0], f"{server.address} --config {path}")
+    assert (mode, findings["subnets"]["verdict"]) == (None, "failure")
+    assert "kernel tcp" not in findings
 
 
 @pytest.mark.own_credentials
@@ -162,3 +171,27 @@ def test_endpoint_binds_under_valgrind(lab: Lab) -> None:
     with host.namespace.enter():
         result = subprocess.run(command.split(), input=b"", capture_output=True, check=True, timeout=120)
     assert json.loads(result.stdout)["event"] == "ready"
+
+
+def test_commands_use_the_address_of_a_host_name_that_answers(lab: Lab) -> None:
+    host = lab.create_network(1).hosts[0]
+    config = 'metrics_address = "127.0.0.1:9400"'
+    lab.cluster.start_process("server", host, config=config, bound_address="127.0.0.1")
+    hosts_path, script_path = lab.output_directory / "hosts", lab.output_directory / "with-hosts"
+    hosts_path.write_text("::1 service\n127.0.0.1 service\n")
+    script_path.write_text(f'mount --bind {hosts_path} /etc/hosts\nexec "$@"\n')
+    for arguments in (f"ping --count 1 service:{PORT}", f"doctor service:{PORT}", "stat --json service:9400"):
+        host.namespace.run_command(f"unshare --mount sh -e {script_path} {lab.cluster.binary} {arguments}")
+
+
+def test_fleet_does_not_count_the_session_of_another_program(lab: Lab) -> None:
+    network = lab.create_network()
+    options = f"--no-baseline --start {int(time.time()) + 3} --duration-s 4 --timeout-ms 1000"
+    machines = [start_fleet_machine(lab, network, host, options) for host in network.hosts]
+    namespace, peer = network.hosts[0].namespace, network.hosts[1].address
+    lab.cluster.wait_until(lambda: namespace.can_connect(peer, 7000), 10, "listener")
+    namespace.run_command(f"{lab.cluster.binary} ping --tcp-only --count 1 {peer}:7000")
+    assert [machine.wait(60) for machine in machines] == [0, 0]
+    command = f"{lab.cluster.binary} fleet merge --json {lab.output_directory}/records"
+    sessions = json.loads(namespace.run_command(command))["sessions"]
+    assert sessions["stayed_framed"] + sessions["used_tcp"] == 2, sessions

@@ -1,6 +1,6 @@
 //! Options and set-up shared by the commands that bind an endpoint.
 
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -126,6 +126,16 @@ pub fn resolve_addresses(text: &str, local_ip: Option<IpAddr>) -> anyhow::Result
 /// Returns the first address of `resolve_addresses`.
 pub fn resolve_peer(text: &str, local_ip: Option<IpAddr>) -> anyhow::Result<SocketAddr> {
     Ok(resolve_addresses(text, local_ip)?[0])
+}
+
+/// Returns the first address of `resolve_addresses` that accepts a connection, or else the first one.
+pub fn select_peer(text: &str, local_ip: Option<IpAddr>) -> anyhow::Result<SocketAddr> {
+    const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+    let addresses = resolve_addresses(text, local_ip)?;
+    let is_selected = |address: &&SocketAddr| {
+        addresses.len() == 1 || TcpStream::connect_timeout(address, CONNECT_TIMEOUT).is_ok()
+    };
+    Ok(*addresses.iter().find(is_selected).unwrap_or(&addresses[0]))
 }
 
 /// Raises the soft limit on descriptors to the hard limit.

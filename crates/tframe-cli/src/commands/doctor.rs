@@ -13,7 +13,7 @@ use serde::Serialize;
 use tframe::{BindError, Config, DeviceChoice, FailureReason, PathKind, Poller};
 use tframe_io::Interface;
 
-use crate::endpoint::{ConfigOptions, resolve_peer};
+use crate::endpoint::{ConfigOptions, select_peer};
 use crate::probe::{Prober, anonymize_config, find_source_ip};
 use crate::text::{escape_text, format_duration};
 
@@ -76,7 +76,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let local_ip = args.bind.map(|address| address.ip());
     let peer = args
         .peer
-        .map(|peer| resolve_peer(&peer, local_ip))
+        .map(|peer| select_peer(&peer, local_ip))
         .transpose()?;
     let addresses = match (args.bind, peer) {
         (Some(address), _) => vec![address],
@@ -106,8 +106,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             );
         }
         if let Some(peer) = peer
-            && let Err(error) =
-                diagnosis.check_path((address.ip(), 0).into(), peer, &config, can_frame)
+            && let Err(error) = diagnosis.check_path(
+                (address.ip(), 0).into(),
+                peer,
+                &config,
+                tls::create_probe_name(&service_config),
+                can_frame,
+            )
         {
             diagnosis.add_finding("bind", Verdict::Failure, format!("{error:#}"), None);
         }
@@ -354,9 +359,20 @@ impl Diagnosis {
         address: SocketAddr,
         peer: SocketAddr,
         config: &Config,
+        probe_name: Option<String>,
         can_frame: bool,
     ) -> anyhow::Result<()> {
+        let (subnets, peer_ip) = (&config.allowed_subnets, peer.ip().to_canonical());
+        if !subnets.is_empty() && !subnets.iter().any(|subnet| subnet.contains(&peer_ip)) {
+            self.fail(
+                "subnets",
+                format!("{peer_ip} is outside this configuration's allowed_subnets"),
+                "add the peer's subnet to allowed_subnets",
+            );
+            return Ok(());
+        }
         let tcp_config = Config {
+            name: probe_name,
             tcp_only: true,
             device: DeviceChoice::Auto,
             ..config.clone()

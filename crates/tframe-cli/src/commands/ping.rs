@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use tframe::SendError;
 
-use crate::endpoint::{ConfigOptions, StopFlag, resolve_peer};
+use crate::endpoint::{ConfigOptions, StopFlag, select_peer};
 use crate::probe::{Prober, anonymize_config, find_source_ip};
 use crate::text::{escape_text, format_duration};
 
@@ -40,7 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = anonymize_config(args.config.load_config()?);
     let (length, limit) = (args.size, config.limits.max_message_bytes);
     ensure!(length <= limit, SendError::TooLarge { length, limit });
-    let peer = resolve_peer(&args.peer, args.bind.map(|address| address.ip()))?;
+    let peer = select_peer(&args.peer, args.bind.map(|address| address.ip()))?;
     let address = match args.bind {
         Some(address) => address,
         None => (find_source_ip(peer)?, 0).into(),
@@ -96,7 +96,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     writeln!(output)?;
     ensure!(
         failed_count == 0,
-        "{failed_count} probes failed; run `tframe doctor {peer}` for the cause"
+        "{failed_count} probes failed; run `tframe doctor {peer}` for the cause, with the same --config, --daemon and --tcp-only"
     );
     Ok(())
 }

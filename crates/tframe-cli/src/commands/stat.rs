@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail, ensure};
 use tframe::{DaemonStatus, EndpointStatus, EngineStatus, Histogram, Nanos};
 
-use crate::endpoint::resolve_peer;
+use crate::endpoint::select_peer;
 use crate::text::{escape_text, format_duration, format_table};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (None, Some(path)) => return print_daemon(path, &args),
         (Some(client), Some(path)) => Box::new(|| fetch_client(path, client)),
         (address, None) => {
-            let address = resolve_peer(address.as_deref().unwrap_or_default(), None)?;
+            let address = select_peer(address.as_deref().unwrap_or_default(), None)?;
             Box::new(move || {
                 fetch_status(address).with_context(|| {
                     format!("no status at {address}; set metrics_address in the endpoint's configuration and give that address")

@@ -83,6 +83,7 @@ pub fn run_machine(
     // The baseline sleeps when idle, and many endpoints may share a core.
     config.spin_us = 0;
     config.validate()?;
+    options.workload.set_lease_gap(&config);
     let credentials = Config {
         name: None,
         ..config.clone()

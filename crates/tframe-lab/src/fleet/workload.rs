@@ -79,9 +79,21 @@ pub struct WorkloadOptions {
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=100))]
     #[serde(default = "get_default_round_count")]
     pub rounds: u16,
+    /// Further time before each framed phase but the first, in which a bind outlasts a raised lease.
+    #[arg(skip)]
+    #[serde(default)]
+    pub lease_gap_ms: u32,
 }
 
 impl WorkloadOptions {
+    /// Lengthens the gaps by what the leases of `config` add to a bind.
+    pub(super) fn set_lease_gap(&mut self, config: &tframe::Config) {
+        let added_ms =
+            config.lease_ms.max(config.predecessor_lease_ms) - tframe::Config::default().lease_ms;
+        let has_gap = self.baseline_first || self.rounds > 1;
+        self.lease_gap_ms = if has_gap { added_ms as u32 } else { 0 };
+    }
+
     /// Checks the options against each other and against the size of the fleet.
     pub fn validate(&self, machine_count: usize) -> anyhow::Result<()> {
         let remote_endpoint_count = (machine_count - 1) * usize::from(self.endpoints);
@@ -127,7 +139,11 @@ impl WorkloadOptions {
             order.rotate_left(usize::from(self.baseline_first != (round % 2 == 1)));
             for transport in order {
                 let gap_ns = match transport {
-                    TransportKind::Framed => MARGIN_NS + Nanos::from(self.endpoints) * BIND_NS,
+                    TransportKind::Framed => {
+                        MARGIN_NS
+                            + Nanos::from(self.endpoints) * BIND_NS
+                            + Nanos::from(self.lease_gap_ms) * MILLISECOND
+                    }
                     _ if self.no_baseline => continue,
                     _ => MARGIN_NS,
                 };
@@ -272,6 +288,20 @@ pub(super) mod tests {
         (0..15)
             .map(|endpoint| options.list_calls(&traffic, endpoint).collect())
             .collect()
+    }
+
+    #[test]
+    fn gap_before_a_framed_phase_outlasts_the_silence_of_a_bind() {
+        for (lease_ms, predecessor_lease_ms) in [(2000, 300), (300, 2000)] {
+            let mut options = parse_workload("--baseline-first");
+            options.set_lease_gap(&tframe::Config {
+                lease_ms,
+                predecessor_lease_ms,
+                ..Default::default()
+            });
+            let phases = options.list_phases();
+            assert!(phases[1].start - phases[0].end >= 2040 * MILLISECOND + MARGIN_NS / 2);
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The checks of the `[tls]` table.
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, SystemTime};
 
 use tframe::{Config, TlsMode};
@@ -9,6 +10,15 @@ use crate::probe::Prober;
 use crate::text::escape_text;
 
 pub(super) const CHECK: &str = "tls";
+
+/// Returns a new name that a peer accepts if it accepts the service's. The service's own name would
+/// supersede it, and a default name needs no entry in the peer's `name_owners`.
+pub(super) fn create_probe_name(config: &Config) -> Option<String> {
+    const MAX_NAME_BYTES: usize = 255;
+    let name = config.tls.as_ref().and(config.name.as_ref())?;
+    let suffix = RandomState::new().hash_one(());
+    Some(format!("{name}#doctor-{suffix:016x}")).filter(|name| name.len() <= MAX_NAME_BYTES)
+}
 
 impl Diagnosis {
     /// Loads the credentials as the service would, with its name.

@@ -19,6 +19,11 @@ use crate::workload::Arrival;
 /// An endpoint's name is this text and its index. With TLS, its principal and `#` precede them.
 const NAME_PREFIX: &str = "fleet-";
 
+/// Returns `None` for a peer outside the fleet, such as `tframe doctor`.
+fn parse_endpoint_index(name: &str) -> Option<u32> {
+    name.rsplit_once(NAME_PREFIX)?.1.parse().ok()
+}
+
 /// The history of one session.
 #[derive(Default)]
 struct SessionPath {
@@ -179,7 +184,7 @@ impl FramedPhase {
             }
             Event::Peer {
                 identity, event, ..
-            } => {
+            } if parse_endpoint_index(&identity.name).is_some() => {
                 let is_on_tcp = match event {
                     PeerEvent::Connected(path) => path == PathKind::Tcp,
                     PeerEvent::Fallback => true,
@@ -202,8 +207,7 @@ impl FramedPhase {
             self.poller.requeue(message);
             return Ok(());
         }
-        let source =
-            (message.from.name.rsplit_once(NAME_PREFIX)).and_then(|(_, index)| index.parse().ok());
+        let source = parse_endpoint_index(&message.from.name);
         let label = source.and_then(|source| worker.verify_request(source, &message.data));
         let Some((source, label)) = source.zip(label) else {
             worker.record_corruption(&message.data);
