@@ -52,8 +52,8 @@ int main(int argument_count, char **arguments) {
                 printf("%.*s\n", (int)event->length, (const char *)event->data);
                 tframe_shut_down(poller, TIMEOUT_NS);
             } else if (event->kind == TFRAME_EVENT_KIND_FAILED && argument_count == 5) {
-                fprintf(stderr, "the call failed with reason %u and delivery %u\n", (unsigned)event->reason,
-                        (unsigned)event->delivery);
+                fprintf(stderr, "the call failed with TframeStatus %u and TframeDelivery %u; see tframe.h\n",
+                        (unsigned)event->reason, (unsigned)event->delivery);
                 exit_status = EXIT_FAILURE;
                 tframe_shut_down(poller, TIMEOUT_NS);
             }

@@ -19,7 +19,7 @@ const MAX_ENGINES: usize = 64;
 #[serde(rename_all = "lowercase")]
 #[non_exhaustive]
 pub enum DeviceChoice {
-    /// The fastest device that works on the interface.
+    /// `AF_PACKET`, which needs no set-up. `tframe doctor` names any faster device.
     #[default]
     Auto,
     /// `AF_PACKET`.

@@ -1,7 +1,7 @@
 //! `tframe pipe`.
 
 use std::collections::BTreeSet;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
@@ -341,4 +341,36 @@ fn cancel_finds_an_id_that_is_escaped_differently() {
     sender.write_line(r#"{"command":"cancel","id":"\u00e9"}"#);
     sender.expect_event("done");
     assert_eq!(sender.expect_event("failed")["reason"], "cancelled");
+}
+
+/// See `journal/bugs/wait-for-capacity-fails-file.md`.
+#[test]
+#[should_panic(expected = "lines have failed")]
+fn waiting_for_capacity_fails_no_line_at_a_slow_reader() {
+    const LINE_COUNT: usize = 3000;
+    let mut receiver = Pipe::start("--tcp-only");
+    let mut sender = Pipe::start("--tcp-only --wait-for-capacity");
+    let (to, data) = (receiver.address.clone(), encode_data(&[7; 600]));
+    let mut input = sender.child.stdin.take().unwrap();
+    std::thread::spawn(move || {
+        for id in 0..LINE_COUNT {
+            let line = json!({"id": id, "to": to, "data": data, "timeout_ms": 1500});
+            writeln!(input, "{line}").unwrap();
+        }
+    });
+    let receiver_id = rustix::process::Pid::from_child(&receiver.child);
+    let reader = std::thread::spawn(move || {
+        while receiver.read_event().is_some() {
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    });
+    let (events, _) = sender.finish();
+    rustix::process::kill_process(receiver_id, Signal::TERM).unwrap();
+    reader.join().unwrap();
+    assert_eq!(events.len(), LINE_COUNT);
+    let failed_count = events
+        .iter()
+        .filter(|event| event["event"] == "failed")
+        .count();
+    assert!(failed_count == 0, "{failed_count} lines have failed");
 }

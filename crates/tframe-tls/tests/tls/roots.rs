@@ -1,6 +1,6 @@
 //! Which certificates may issue others.
 
-use rcgen::{BasicConstraints, DnType, IsCa, KeyUsagePurpose};
+use rcgen::{BasicConstraints, CustomExtension, DnType, IsCa, KeyUsagePurpose};
 
 use crate::support::{Authority, Clock, INDEX, PemTexts, SEARCH, describe_leaf, run_exchange};
 
@@ -88,4 +88,17 @@ fn issuer_needs_key_cert_sign_in_any_key_usage() {
         verifier.trust_roots += &issuer.intermediates;
         assert_eq!(check_acceptance(&verifier, &peer), [is_expected; 2]);
     }
+}
+
+/// See `journal/bugs/uri-name-constraint-refuses-svid.md`.
+#[test]
+#[should_panic(expected = "cannot check a constraint on URIs")]
+fn issuer_may_be_constrained_to_its_trust_domain() {
+    const PERMITTED_URI: &[u8] = b"\x30\x11\xa0\x0f\x30\x0d\x86\x0bexample.org";
+    let mut parameters = describe_leaf(&[]);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let constraints = CustomExtension::from_oid_content(&[2, 5, 29, 30], PERMITTED_URI.into());
+    parameters.custom_extensions.push(constraints);
+    let issuer = Authority::new("root").create_issuer_with(parameters);
+    issuer.issue(&[SEARCH]).load();
 }
