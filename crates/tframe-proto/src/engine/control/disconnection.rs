@@ -95,7 +95,7 @@ impl Engine {
         let Some(subflow) = self.data.subflows.mark_ready(index) else {
             return;
         };
-        subflow.session.disconnect_at = Nanos::MAX;
+        subflow.session.record_disconnection(reason);
         // The same incarnation may still be connected at another address.
         let has_other_subflow = reason != FailureReason::PeerRestarted
             && (self.group.find_peer_subflow(subflow.peer)).is_some_and(|id| id != subflow.id);

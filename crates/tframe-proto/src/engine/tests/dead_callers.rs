@@ -4,7 +4,9 @@ use super::cancellation::{count_cancellations, list_requests};
 use super::deadlines::{create_connected_pair, list_failures, start_call};
 use super::{Packets, Pair, create_engine, get_address};
 use crate::timeouts::SILENCE_TIMEOUT_NS;
-use crate::{Action, Delivery, Event, FailureReason, MILLISECOND, PeerEvent, SECOND, SendOptions};
+use crate::{
+    Action, Delivery, Event, FailureReason, MILLISECOND, PeerEvent, SECOND, SendError, SendOptions,
+};
 
 fn create_pair_with_request() -> Pair {
     let mut pair = create_connected_pair([1 << 20; 2]);
@@ -102,6 +104,30 @@ fn silence_fails_a_reply() {
         list_failures(&pair.events[0]),
         [(FailureReason::ReplyFailed, Delivery::Yes)]
     );
+}
+
+/// See `journal/bugs/reply-to-disconnected-caller-has-no-outcome.md`.
+#[test]
+fn reply_to_a_disconnected_caller_is_refused_until_that_caller_returns() {
+    let mut pair = create_pair_with_request();
+    let send_reply = |pair: &mut Pair| {
+        let request = *list_requests(pair).last().unwrap();
+        pair.engines[1].reply(pair.now, request, b"reply".into(), SendOptions::default())
+    };
+    pair.run_disconnected(SILENCE_TIMEOUT_NS + SECOND);
+    assert_eq!(send_reply(&mut pair), Err(SendError::Unreachable));
+    pair.run(2 * SECOND);
+    assert_eq!(
+        list_failures(&pair.events[0]),
+        [(FailureReason::Unreachable, Delivery::Yes)]
+    );
+
+    start_call(&mut pair, 100, 3600 * SECOND);
+    pair.run(100 * MILLISECOND);
+    pair.run_disconnected(9 * SECOND);
+    assert_eq!(send_reply(&mut pair), Ok(()));
+    pair.run(2 * SECOND);
+    assert_eq!(pair.list_payloads(0), [b"reply"]);
 }
 
 #[test]
