@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import xxhash
 
-VERSION = 5
+VERSION = 6
 PADDING, PROBE, ANNOUNCE, CHUNK, MISSING, HELLO, BIND, OFFER = 0, 4, 5, 9, 15, 23, 24, 128
 MAX_INTEGER = (1 << 62) - 1
 MASK = (1 << 64) - 1

@@ -5,8 +5,12 @@ pub const SHORT_MESSAGE_BYTES: usize = 1024;
 /// A packet with one short message is no longer than this.
 pub(crate) const MAX_SHORT_PACKET_BYTES: usize = SHORT_MESSAGE_BYTES + 256;
 
+/// An engine passes no further message to an `Endpoint` or a daemon's client that holds this many undequeued bytes.
+#[doc(hidden)]
+pub const HANDLE_WINDOW_BYTES: usize = 16 << 20;
+
 /// Bounds on queues and tables. Totals apply to each engine unless stated otherwise. A reply is
-/// accepted up to twice the send limits.
+/// accepted up to twice the send limits, and up to four times `long_bytes_per_peer`.
 #[derive(Clone, Debug)]
 pub struct Limits {
     /// Largest message sent or received.

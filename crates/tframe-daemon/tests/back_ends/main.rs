@@ -117,6 +117,7 @@ macro_rules! test_back_ends {
 }
 
 // After the macro, which it uses.
+mod awaited_calls;
 mod calls;
 mod readers;
 

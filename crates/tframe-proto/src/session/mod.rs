@@ -3,6 +3,8 @@
 
 mod admission;
 mod announcements;
+mod await_reports;
+mod awaited;
 mod backlog;
 mod budget;
 mod catch_up;
@@ -33,7 +35,9 @@ mod state;
 mod steady;
 mod tag_index;
 mod transfers;
+mod waiting;
 
+pub use awaited::{AwaitedRequests, MAX_AWAIT_LEVEL, compute_margin};
 pub use backlog::{Backlog, QueueTimes, TransferTime};
 pub use budget::{Charge, Purpose, ReceiveBudget, Reservation, SendBudget, Usage};
 pub use drain::Phase;

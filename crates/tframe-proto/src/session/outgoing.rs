@@ -49,8 +49,8 @@ pub struct Submission {
     pub is_fail_fast: bool,
     /// Whether an overloaded session refuses the message.
     pub is_refusable: bool,
-    /// See `Engine::await_reply`.
-    pub is_awaited: bool,
+    /// The await level of a call, or of the call that a reply answers.
+    pub await_level: u8,
     /// Whether the message has waited in another subflow, which had no path.
     pub is_rerouted: bool,
 }

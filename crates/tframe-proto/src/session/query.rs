@@ -1,5 +1,6 @@
 //! When a sender asks about messages that lack a receipt, and how many it may then resend.
 
+use super::awaited::MAX_AWAIT_LEVEL;
 use crate::Nanos;
 use crate::timeouts::{MAX_QUERY_INTERVAL_NS, MIN_QUERY_INTERVAL_NS, RESEND_INTERVAL_NS};
 
@@ -11,6 +12,8 @@ pub struct QuerySchedule {
     query_at: Nanos,
     interval_ns: Nanos,
     remaining_resends: u32,
+    /// By await level, the resends of this round that `remaining_resends` had no room for.
+    awaited_resends: [u8; MAX_AWAIT_LEVEL as usize],
     /// Whether a missing message was left for the next round.
     is_budget_exceeded: bool,
     /// The session's resolved messages at the start of the round.
@@ -25,6 +28,7 @@ impl Default for QuerySchedule {
             query_at: Nanos::MAX,
             interval_ns: MIN_QUERY_INTERVAL_NS,
             remaining_resends: 0,
+            awaited_resends: Default::default(),
             is_budget_exceeded: false,
             resolved_total: 0,
             first_number: u64::MAX,
@@ -60,6 +64,7 @@ impl QuerySchedule {
         self.remaining_resends = u32::try_from(2 * resolved_count)
             .unwrap_or(u32::MAX)
             .max(MIN_RESENDS_PER_ROUND);
+        self.awaited_resends = Default::default();
         std::mem::take(&mut self.is_budget_exceeded) && resolved_count > 0
     }
 
@@ -75,13 +80,20 @@ impl QuerySchedule {
         std::mem::replace(&mut self.first_number, number) < number
     }
 
-    /// Returns whether one more message may be resent in this round.
-    pub fn take_resend(&mut self) -> bool {
+    /// Returns whether one more message may be resent in this round. Each await level has a minimum of its own,
+    /// because the receiver may drop all others.
+    pub fn take_resend(&mut self, await_level: u8) -> bool {
         self.first_number = u64::MAX;
-        let is_allowed = self.remaining_resends > 0;
-        self.remaining_resends -= u32::from(is_allowed);
-        self.is_budget_exceeded |= !is_allowed;
-        is_allowed
+        if self.remaining_resends > 0 {
+            self.remaining_resends -= 1;
+            return true;
+        }
+        self.is_budget_exceeded = true;
+        (await_level.checked_sub(1))
+            .map(|index| &mut self.awaited_resends[usize::from(index)])
+            .filter(|count| u32::from(**count) < MIN_RESENDS_PER_ROUND)
+            .map(|count| *count += 1)
+            .is_some()
     }
 
     pub fn schedule_round(
@@ -111,7 +123,7 @@ mod tests {
         let mut schedule = QuerySchedule::default();
         for (resolved_total, expected) in [(0, (false, 64)), (0, (false, 64)), (100, (true, 200))] {
             let is_resending = schedule.start_round(resolved_total);
-            let resend_count = (0..).take_while(|_| schedule.take_resend()).count();
+            let resend_count = (0..).take_while(|_| schedule.take_resend(0)).count();
             assert_eq!((is_resending, resend_count), expected);
         }
     }

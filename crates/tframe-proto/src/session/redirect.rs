@@ -103,7 +103,7 @@ mod tests {
             is_for_address: true,
             is_continuation: false,
             accepted_at: 0,
-            is_awaited: false,
+            await_level: 0,
             is_rerouted: false,
             deadline: 1_000_000,
             call_deadline_us: 0,

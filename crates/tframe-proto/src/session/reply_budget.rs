@@ -1,8 +1,7 @@
 //! The memory of long replies, from their first grant until the application has read them.
 //!
-//! A reply that does not fit waits at its sender while the application reads others. If it reads none, the
-//! reply is refused, so a server's memory does not depend on the order in which its callers read. See
-//! `journal/replies-confirmed-on-arrival.md`.
+//! A reply that does not fit waits at its sender while the application reads others. If it neither reads
+//! nor awaits one, the reply is refused, which frees its server's memory. See `journal/replies-confirmed-on-arrival.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,6 +26,8 @@ struct Totals {
     /// The part of `used_bytes` that is confirmed.
     unread_bytes: AtomicUsize,
     read_count: AtomicU64,
+    /// The latest deadline of the calls that have been awaited since the last read.
+    awaited_until: AtomicU64,
 }
 
 /// Clones share the totals.
@@ -34,19 +35,15 @@ struct Totals {
 pub struct ReplyBudget {
     totals: Arc<Totals>,
     limit: usize,
-    /// Leaves room for one message although all engines have reserved the last of `limit` at once.
-    awaited_limit: usize,
     /// When this engine first found the budget full at this `read_count`.
     full_since: Option<(u64, Nanos)>,
 }
 
 impl ReplyBudget {
-    pub fn new(limits: &Limits, engine_count: usize) -> Self {
-        let limit = limits.receive_long_bytes;
+    pub fn new(limits: &Limits) -> Self {
         Self {
             totals: Arc::default(),
-            limit,
-            awaited_limit: limit.saturating_add(engine_count * limits.max_message_bytes),
+            limit: limits.receive_long_bytes,
             full_since: None,
         }
     }
@@ -55,14 +52,9 @@ impl ReplyBudget {
         self.totals.used_bytes.load(Relaxed)
     }
 
-    /// Returns what a reply may take. One that `is_awaited` is read at once, so unread ones cannot keep it out.
-    pub(super) fn get_free_bytes(&self, is_awaited: bool) -> usize {
-        let limit = if is_awaited {
-            self.awaited_limit
-        } else {
-            self.limit
-        };
-        limit.saturating_sub(self.get_used_bytes())
+    /// Records that the application waits for a call with `deadline`. It may read the other replies after that one.
+    pub(super) fn postpone_refusals(&self, deadline: Nanos) {
+        self.totals.awaited_until.fetch_max(deadline, Relaxed);
     }
 
     pub(super) fn reserve_bytes(&self, length: usize) {
@@ -87,11 +79,12 @@ impl ReplyBudget {
         if is_budgeted_reply(length) {
             self.totals.unread_bytes.fetch_sub(length, Relaxed);
             self.totals.read_count.fetch_add(1, Relaxed);
+            self.totals.awaited_until.store(0, Relaxed);
             self.release_bytes(length);
         }
     }
 
-    /// Returns whether unread replies keep out one of `length` bytes, and none has been read for the timeout.
+    /// Returns whether unread replies keep out one of `length` bytes, none has been read for the timeout, and no call is awaited.
     pub(super) fn poll_refusal(&mut self, now: Nanos, length: usize) -> bool {
         if self.totals.unread_bytes.load(Relaxed) + length <= self.limit {
             return false;
@@ -99,6 +92,6 @@ impl ReplyBudget {
         let read_count = self.totals.read_count.load(Relaxed);
         self.full_since.take_if(|(count, _)| *count != read_count);
         let (_, start) = self.full_since.get_or_insert((read_count, now));
-        now >= *start + UNREAD_REPLIES_TIMEOUT_NS
+        now >= (*start).max(self.totals.awaited_until.load(Relaxed)) + UNREAD_REPLIES_TIMEOUT_NS
     }
 }

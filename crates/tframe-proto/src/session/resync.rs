@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | `Resolved`, `ResolvedRange`, `Cancel`, `Refuse` | A resync, which starts after either kind of loss |
 //! | `Announce`, `Grant`, `Query`, `Missing`, `Receipt` | The message's sender announces or queries again |
-//! | `Token`, `Echo`, `Deferred`, `HoldingTime` | The next frame of the same type |
+//! | `Token`, `Echo`, `Deferred`, `HoldingTime`, `Await` | The next frame of the same type |
 //! | `Finish`, `Draining`, `Closing`, `Drained` | They are never dropped, and a new path restarts their exchange |
 
 use super::state::Session;

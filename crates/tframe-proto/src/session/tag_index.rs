@@ -1,8 +1,9 @@
-//! Finding a session's open messages by their tag. Only a cancellation pays for the index.
+//! Finding a session's open messages by their tag, or by the request that they answer. Only a search pays
+//! for the index.
 
 use std::collections::BTreeSet;
 
-use super::outgoing::Outgoing;
+use super::outgoing::{Outgoing, Submission};
 use crate::collections::NumberTable;
 
 /// The index is rebuilt once its stale entries outnumber the open messages by this many.
@@ -17,15 +18,20 @@ pub struct TagIndex {
 }
 
 impl TagIndex {
-    /// Returns the numbers of the open messages that have `tag`.
-    pub fn list_numbers(&mut self, tag: u64, messages: &mut NumberTable<Outgoing>) -> Vec<u64> {
+    /// Returns the numbers of the open messages for which `get_tag` returns `tag`. It is the same at each call.
+    pub fn list_numbers(
+        &mut self,
+        tag: u64,
+        messages: &mut NumberTable<Outgoing>,
+        get_tag: impl Fn(&Submission) -> Option<u64>,
+    ) -> Vec<u64> {
         if self.entries.len() > 2 * messages.len() + MAX_EXCESS_ENTRIES {
             *self = Self::default();
         }
         while let Some(number) = messages.find_first(self.indexed_end..u64::MAX)
             && let Some(message) = messages.get_mut(number)
         {
-            self.entries.insert((message.submission.ticket.tag, number));
+            (self.entries).extend(get_tag(&message.submission).map(|tag| (tag, number)));
             self.indexed_end = number + 1;
         }
         let mut numbers = Vec::new();

@@ -20,7 +20,7 @@ pub(crate) use plain::HeaderTemplate;
 pub use plain::PlainSegment;
 
 /// The only protocol version that this implementation speaks.
-pub const VERSION: u8 = 5;
+pub const VERSION: u8 = 6;
 
 /// The largest window scale that a flow applies. The smallest tag then advertises 4 MiB.
 pub(crate) const WINDOW_SCALE: u8 = 7;

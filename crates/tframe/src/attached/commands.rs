@@ -223,7 +223,7 @@ fn get_cost(command: &Command) -> usize {
     match command {
         Command::Cancel(..)
         | Command::AwaitReply(..)
-        | Command::SetSenderBlocked(..)
+        | Command::WithholdRequests(..)
         | Command::Connect(_)
         | Command::RestoreDialled { .. } => SEARCH_COST,
         Command::SetForcedTcp(..)

@@ -24,7 +24,7 @@ fn list_subjects(command: &Command) -> impl Iterator<Item = Subject> + use<> {
             Operation::Reply(request) => (Some(tag), Some(request)),
             _ => (Some(tag), None),
         },
-        Command::Cancel(_, tag) | Command::AwaitReply(_, tag) => (Some(tag), None),
+        Command::Cancel(_, tag) | Command::AwaitReply(_, tag, _) => (Some(tag), None),
         Command::AbandonRequest(request)
         | Command::ExpectReply(request)
         | Command::Refuse(request)

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tframe_proto::{Delivery, Event, FailureReason, Limits, Nanos, PeerIdentity};
 
-use crate::interface::{Command, Operation, Target};
+use crate::interface::{Command, Notice, Operation, Target};
 use crate::sends::{Charge, SendEntry, SendTable};
 
 /// How long after a deadline the daemon's more exact outcome is awaited: about one timer tick.
@@ -66,6 +66,8 @@ struct TagIndex {
 
 pub(super) struct OpenSends {
     pub(super) table: SendTable<OpenSend>,
+    /// The last [`Notice::Awaited`]. An `Endpoint` shares the table's levels, and needs it to retry its replies.
+    pub(super) await_notice: Option<Notice>,
     scan_at: Nanos,
     /// How many sends are `Expired`.
     expired_count: usize,
@@ -84,6 +86,7 @@ impl OpenSends {
     pub(super) fn new(limits: &Limits) -> Self {
         Self {
             table: SendTable::new(limits),
+            await_notice: None,
             scan_at: Nanos::MAX,
             expired_count: 0,
             has_deferred: false,

@@ -303,7 +303,7 @@ mod tests {
 
     /// Returns a request on the first session of the first peer.
     fn create_request(number: u64) -> MessageId {
-        let bytes = borsh::to_vec(&([0u32; 5], number, [0u64; 2], [0u8; 2])).unwrap();
+        let bytes = borsh::to_vec(&([0u32; 5], number, [0u64; 2], [0u8; 3])).unwrap();
         borsh::from_slice(&bytes).unwrap()
     }
 

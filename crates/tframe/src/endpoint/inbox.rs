@@ -84,8 +84,8 @@ pub(super) struct Inbox {
     /// How many of the leading messages are their sender's first.
     first_count: usize,
     overtake_count: usize,
-    /// A request of each sender whose requests stay in the engine.
-    blocked_senders: Vec<MessageId>,
+    /// A request of each sender whose requests stay in the engine, and the await level that passes.
+    blocked_senders: Vec<(MessageId, u8)>,
     /// Whether the engine has more messages.
     pub(super) has_backlog: bool,
     renewal_deadline: Nanos,
@@ -120,7 +120,7 @@ impl Inbox {
     pub(super) fn pop(
         &mut self,
         now: Nanos,
-        mut can_answer: impl FnMut(MessageId) -> bool,
+        mut find_missing_level: impl FnMut(MessageId) -> u8,
         commands: &mut Sender<Command>,
     ) -> Option<Received> {
         loop {
@@ -131,10 +131,10 @@ impl Inbox {
             }
             let id = message.header.id;
             if now < message.header.valid_until {
-                if !message.is_request() || can_answer(id) {
-                    return Some(message);
+                match message.is_request().then(|| find_missing_level(id)) {
+                    Some(level @ 1..) => self.block_sender(id, level, commands),
+                    _ => return Some(message),
                 }
-                self.block_sender(id, commands);
             }
             self.requeue_message(now, message, commands);
         }
@@ -183,23 +183,28 @@ impl Inbox {
     }
 
     #[cold]
-    fn block_sender(&mut self, id: MessageId, commands: &mut Sender<Command>) {
-        (self.blocked_senders).retain(|other| other.get_sender_index() != id.get_sender_index());
-        self.blocked_senders.push(id);
-        commands.push(Command::SetSenderBlocked(id, true));
+    fn block_sender(&mut self, id: MessageId, level: u8, commands: &mut Sender<Command>) {
+        (self.blocked_senders).retain(|other| other.0.get_sender_index() != id.get_sender_index());
+        self.blocked_senders.push((id, level));
+        commands.push(Command::WithholdRequests(id, level));
     }
 
-    /// Asks for the requests of the senders that can be answered again, and returns whether there are any.
+    /// Asks for the requests that can be answered again, and returns whether there may be any.
     pub(super) fn unblock_senders(
         &mut self,
         slots: &mut Slots,
         commands: &mut Sender<Command>,
     ) -> bool {
-        let blocked_count = self.blocked_senders.len();
-        for request in (self.blocked_senders).extract_if(.., |request| slots.can_answer(*request)) {
-            commands.push(Command::SetSenderBlocked(request, false));
-        }
-        self.blocked_senders.len() < blocked_count
+        let mut has_change = false;
+        self.blocked_senders.retain_mut(|(request, level)| {
+            let new_level = slots.find_answerable_level(*request);
+            if new_level < *level {
+                (*level, has_change) = (new_level, true);
+                commands.push(Command::WithholdRequests(*request, new_level));
+            }
+            *level > 0
+        });
+        has_change
     }
 
     /// Returns whether messages that have reached the endpoint are on their way here.

@@ -82,6 +82,9 @@ impl Runner {
                 }
             }
             PollerKind::Attached(poller) => {
+                if let Some(notice) = poller.take_await_notice() {
+                    reporter.report_notice(notice);
+                }
                 while let Some((event, is_first)) = poller.take_event() {
                     reporter.forward_event(event, is_first);
                 }

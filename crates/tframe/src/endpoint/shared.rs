@@ -2,14 +2,14 @@
 
 use std::hash::BuildHasher;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::Waker;
 
 use crossbeam_utils::CachePadded;
 use event_listener::Event;
 use rustc_hash::FxBuildHasher;
-use tframe_proto::{Nanos, PeerEvent, PeerId, PeerIdentity};
+use tframe_proto::{AwaitedRequests, Nanos, PeerEvent, PeerId, PeerIdentity};
 
 use super::Received;
 use super::cancellation::Cancellations;
@@ -17,6 +17,7 @@ use super::channel::{CHANNELS_PER_ENGINE, Channel, UnreadReplies, get_thread_sha
 use super::receivers::Receivers;
 use super::shard_polling::ShardPolling;
 use crate::interface::{Adapter, Command, SHARD_COUNT, Target, create_queue};
+use crate::poller::PollerKind;
 use crate::{Monitor, Poller};
 
 const OWNER_TABLE_LENGTH: usize = 1 << 16;
@@ -46,6 +47,9 @@ pub(super) struct Notifications {
     pub(super) cancellations: Cancellations,
     pub(super) monitor: Monitor,
     pub(super) unread_replies: CachePadded<UnreadReplies>,
+    pub(super) awaited_requests: AwaitedRequests,
+    /// The primary channels.
+    channels: OnceLock<Vec<Weak<Channel>>>,
     pub(super) peer_changes: async_broadcast::Sender<PeerChange>,
     /// Keeps `peer_changes` open while nobody has subscribed.
     _inactive_receiver: async_broadcast::InactiveReceiver<PeerChange>,
@@ -55,6 +59,10 @@ impl Notifications {
     #[inline(always)]
     pub(super) fn has_shards(&self) -> bool {
         self.sharded_count.load(Ordering::Relaxed) > 0
+    }
+
+    pub(super) fn list_primary_channels(&self) -> impl Iterator<Item = Arc<Channel>> {
+        (self.channels.get().into_iter().flatten()).filter_map(Weak::upgrade)
     }
 
     #[inline]
@@ -100,6 +108,11 @@ impl Shared {
             cancellations: Cancellations::new(pollers.len() * CHANNELS_PER_ENGINE),
             monitor: pollers[0].get_monitor(),
             unread_replies: CachePadded::default(),
+            awaited_requests: match &pollers[0].0 {
+                PollerKind::Embedded(poller) => poller.engine.get_awaited_requests().clone(),
+                PollerKind::Attached(poller) => poller.get_awaited_requests().clone(),
+            },
+            channels: OnceLock::new(),
             peer_changes,
             _inactive_receiver: receiver.deactivate(),
         });
@@ -116,7 +129,7 @@ impl Shared {
                 poller.get_waker(),
             )));
         }
-        notifications.unread_replies.set_channels(&channels);
+        (notifications.channels).get_or_init(|| channels.iter().map(Arc::downgrade).collect());
         let shared = Self {
             channels,
             notifications,

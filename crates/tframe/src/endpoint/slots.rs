@@ -6,7 +6,7 @@ use std::task::{Poll, Waker};
 use tframe_proto::{Delivery, FailureReason, PathKind};
 
 use super::outcome::{Failure, Reply};
-use crate::interface::Target;
+use crate::interface::{Command, Target};
 use crate::sends::SendTable;
 
 pub(super) type Outcome = Result<Success, Failure>;
@@ -17,7 +17,8 @@ pub(super) enum Success {
 }
 
 pub(super) enum Progress {
-    Pending(Option<Waker>),
+    /// With the await level that has been reported.
+    Pending(Option<Waker>, u8),
     /// The future has been dropped.
     Abandoned,
     Complete(Outcome),
@@ -42,7 +43,7 @@ impl Slots {
             .release_charge(tag)
             .expect("a slot stays until its outcome");
         match &mut slot.state {
-            Progress::Pending(waker) => {
+            Progress::Pending(waker, _) => {
                 let waker = waker.take();
                 slot.state = Progress::Complete(outcome);
                 Ok(waker)
@@ -65,7 +66,7 @@ impl Slots {
         replaced: &mut Option<Waker>,
     ) -> Poll<Outcome> {
         let progress = self.get_progress(tag);
-        if let Progress::Pending(stored) = progress {
+        if let Progress::Pending(stored, _) = progress {
             if !stored
                 .as_ref()
                 .is_some_and(|stored| stored.will_wake(waker))
@@ -83,7 +84,17 @@ impl Slots {
     /// Returns the target of a send that has no outcome.
     pub(super) fn get_pending_target(&mut self, tag: u64) -> Option<Target> {
         let slot = self.get_mut(tag)?;
-        matches!(slot.state, Progress::Pending(_)).then(|| slot.target.clone())
+        matches!(slot.state, Progress::Pending(..)).then(|| slot.target.clone())
+    }
+
+    /// Returns the command that reports a pending send as awaited, if it has no await level yet.
+    pub(super) fn mark_awaited(&mut self, tag: u64) -> Option<Command> {
+        let slot = self.get_mut(tag)?;
+        let Progress::Pending(_, level @ 0) = &mut slot.state else {
+            return None;
+        };
+        *level = 1;
+        Some(Command::AwaitReply(slot.target.clone(), tag, *level))
     }
 
     /// Frees a slot, now or at its outcome, and returns its progress.
@@ -105,7 +116,7 @@ impl Slots {
         is_local_caller: impl Fn(usize) -> bool,
     ) -> bool {
         self.iter().any(|slot| match slot.state {
-            Progress::Pending(_) => includes_awaited,
+            Progress::Pending(..) => includes_awaited,
             Progress::Abandoned => slot.get_charge().is_some_and(|charge| {
                 !charge.is_reply || !is_local_caller(charge.sender_index.into())
             }),

@@ -3,14 +3,13 @@
 //! The engine serves peers in rotation and refuses what cannot finish in time, which works only on
 //! the messages that it still has. So the application gets just enough to stay busy.
 
-use tframe_proto::{Nanos, SHORT_MESSAGE_BYTES};
+use tframe_proto::{HANDLE_WINDOW_BYTES, Nanos, SHORT_MESSAGE_BYTES};
 
 /// One sender's messages in the window take the application about this long.
 const TARGET_NS: Nanos = 250_000;
 const MEASUREMENT_NS: Nanos = 8 * TARGET_NS;
 const MIN_SENDER_LIMIT: usize = 2;
 const MAX_SENDER_LIMIT: usize = 2048;
-const MAX_BYTES: usize = 16 << 20;
 
 pub(super) struct Window {
     /// The most messages of one sender. All senders together get twice as many.
@@ -54,13 +53,13 @@ impl Window {
     #[inline]
     pub(super) fn is_full(&self) -> bool {
         self.message_count.saturating_sub(self.copied_count) >= 2 * self.sender_limit
-            || (self.byte_count >= MAX_BYTES && !self.copies_long_messages)
+            || (self.byte_count >= HANDLE_WINDOW_BYTES && !self.copies_long_messages)
     }
 
     #[inline]
     pub(super) fn is_full_of_copies(&self) -> bool {
         self.copied_count >= self.sender_limit
-            || (self.byte_count >= MAX_BYTES && self.copies_long_messages)
+            || (self.byte_count >= HANDLE_WINDOW_BYTES && self.copies_long_messages)
     }
 
     #[inline]

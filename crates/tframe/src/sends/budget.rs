@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
-use tframe_proto::{Limits, SHORT_MESSAGE_BYTES, SendError, SendUsage};
+use tframe_proto::{Limits, MAX_AWAIT_LEVEL, SHORT_MESSAGE_BYTES, SendError, SendUsage};
 
 use crate::interface::{Operation, Target};
 
@@ -12,6 +12,8 @@ use crate::interface::{Operation, Target};
 pub(crate) struct Charge {
     pub(crate) length: usize,
     pub(crate) is_reply: bool,
+    /// Whether it is an awaited reply that is counted apart. See [`SendUsage::select_budget`].
+    pub(super) is_in_margin: bool,
     /// The low bits of the subflow index of a reply's request.
     pub(crate) sender_index: u16,
 }
@@ -26,6 +28,7 @@ impl Charge {
         Self {
             length,
             is_reply,
+            is_in_margin: false,
             sender_index,
         }
     }
@@ -91,44 +94,64 @@ impl Budget {
         let fits_alone = usage.has_room(&usage, &self.limits, reserved.length, false);
         if fits_alone && !self.has_capacity(usage, reserved) {
             for later in later_charges {
-                usage.remove_message(later.length, later.is_reply);
-                total.remove_message(later.length, later.is_reply);
+                usage.remove_message(later.length, later.is_reply, later.is_in_margin);
+                total.remove_message(later.length, later.is_reply, later.is_in_margin);
             }
             return usage.has_room(&total, &self.limits, reserved.length, false);
         }
-        usage.add_message(charge.length, false);
-        total.add_message(charge.length, false);
+        usage.add_message(charge.length, false, false);
+        total.add_message(charge.length, false, false);
         !usage.has_room(&total, &self.limits, reserved.length, false)
     }
 
-    /// Returns whether `target` has so many unconfirmed replies that another could be refused.
+    /// See [`SendUsage::select_budget`]. The message is a reply of `length` bytes.
+    #[cold]
+    pub(super) fn select_budget<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
+        &mut self,
+        target: &Target,
+        length: usize,
+        await_levels: [u8; 2],
+        list_charges: impl FnOnce() -> Charges,
+    ) -> Option<u8> {
+        let usage = self.get_usage(target, list_charges);
+        usage.select_budget(&self.total, &self.limits, length, true, await_levels)
+    }
+
+    /// Returns the lowest await level at which `target` would get a reply of any length.
     #[inline(always)]
-    pub(crate) fn is_full_of_replies<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
+    pub(super) fn find_answerable_level<'a, Charges: Iterator<Item = (&'a Target, Charge)>>(
         &mut self,
         target: &Target,
         list_charges: impl FnOnce() -> Charges,
-    ) -> bool {
+    ) -> u8 {
         if self.has_room_for_any_reply() {
-            return false;
+            return 0;
         }
         let usage = self.get_usage(target, list_charges);
-        !self.accepts_any_reply(usage)
+        match self.check_reply_room(usage) {
+            [true, true] => 0,
+            [true, false] => usage.find_margin_level(&self.total, &self.limits),
+            [false, _] => MAX_AWAIT_LEVEL + 1,
+        }
     }
 
     /// Returns whether one target with all the unconfirmed replies could get another.
     #[inline(always)]
     pub(super) fn has_room_for_any_reply(&self) -> bool {
-        self.accepts_any_reply(self.total)
+        self.check_reply_room(self.total) == [true; 2]
     }
 
+    /// Returns whether a target with `usage` has room for a short reply, and for the longest.
     #[inline(always)]
-    fn accepts_any_reply(&self, usage: SendUsage) -> bool {
-        [(false, 0), (true, self.limits.max_message_bytes)]
-            .into_iter()
-            .all(|(is_long, length)| {
-                usage.get_amount(is_long, true) == 0
-                    || usage.has_room(&self.total, &self.limits, length, true)
-            })
+    fn check_reply_room(&self, usage: SendUsage) -> [bool; 2] {
+        let has_room = |is_long, length| {
+            usage.get_amount(is_long, true) == 0
+                || usage.has_room(&self.total, &self.limits, length, true)
+        };
+        [
+            has_room(false, 0),
+            has_room(true, self.limits.max_message_bytes),
+        ]
     }
 
     #[cold]
@@ -159,7 +182,8 @@ impl Budget {
 
     #[inline(always)]
     pub(crate) fn add_charge(&mut self, target: &Target, charge: Charge) {
-        self.total.add_message(charge.length, charge.is_reply);
+        self.total
+            .add_message(charge.length, charge.is_reply, charge.is_in_margin);
         if let Some(targets) = &mut self.targets {
             add_target_charge(targets, target, charge);
         }
@@ -167,7 +191,8 @@ impl Budget {
 
     #[inline(always)]
     pub(crate) fn release_charge(&mut self, target: &Target, charge: Charge) {
-        self.total.remove_message(charge.length, charge.is_reply);
+        self.total
+            .remove_message(charge.length, charge.is_reply, charge.is_in_margin);
         let Some(targets) = &mut self.targets else {
             return;
         };
@@ -176,7 +201,7 @@ impl Budget {
         } else if let Entry::Occupied(mut entry) = targets.entry(target.clone()) {
             entry
                 .get_mut()
-                .remove_message(charge.length, charge.is_reply);
+                .remove_message(charge.length, charge.is_reply, charge.is_in_margin);
             if *entry.get() == SendUsage::default() {
                 entry.remove();
             }
@@ -187,15 +212,17 @@ impl Budget {
 /// Returns whether the sends with `total` are so few that counting them by target again is far off, and cheap.
 fn is_far_below_peer_limits(total: SendUsage, limits: &Limits) -> bool {
     let short_count = (limits.short_messages_per_peer / 2).min(limits.short_messages / 8);
-    [false, true].into_iter().all(|is_reply| {
-        total.get_amount(true, is_reply) == 0
-            && total.get_amount(false, is_reply) <= short_count << u8::from(is_reply)
-    })
+    total.get_margin_bytes() == 0
+        && [false, true].into_iter().all(|is_reply| {
+            total.get_amount(true, is_reply) == 0
+                && total.get_amount(false, is_reply) <= short_count << u8::from(is_reply)
+        })
 }
 
 fn add_target_charge(targets: &mut FxHashMap<Target, SendUsage>, target: &Target, charge: Charge) {
-    targets
-        .entry(target.clone())
-        .or_default()
-        .add_message(charge.length, charge.is_reply);
+    targets.entry(target.clone()).or_default().add_message(
+        charge.length,
+        charge.is_reply,
+        charge.is_in_margin,
+    );
 }

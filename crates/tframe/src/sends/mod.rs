@@ -3,11 +3,11 @@
 mod budget;
 
 use slab::Slab;
-use tframe_proto::{Limits, MessageId, SendError};
+use tframe_proto::{AwaitedRequests, Limits, MessageId, SHORT_MESSAGE_BYTES, SendError};
 
 use self::budget::Budget;
 pub(crate) use self::budget::Charge;
-use crate::interface::{TAG_INDEX_BITS, Target};
+use crate::interface::{Operation, TAG_INDEX_BITS, Target};
 
 pub(crate) struct SendEntry<State> {
     /// A serial number above the table's prefix and the entry's index. A cancellation or an outcome can arrive after the
@@ -31,6 +31,7 @@ pub(crate) struct SendTable<State> {
     serial_number: u32,
     tag_prefix: u64,
     budget: Budget,
+    pub(crate) awaited: AwaitedRequests,
 }
 
 fn get_index(tag: u64) -> usize {
@@ -52,6 +53,7 @@ impl<State> SendTable<State> {
             serial_number: 0,
             tag_prefix: 0,
             budget: Budget::new(limits),
+            awaited: AwaitedRequests::default(),
         }
     }
 
@@ -85,6 +87,30 @@ impl<State> SendTable<State> {
             .check_capacity(target, charge, || list_charges(&self.entries))
     }
 
+    /// Like `check_capacity`, but an awaited reply may take the margin. `charge` and `operation` then record that.
+    #[inline(always)]
+    pub(crate) fn admit_send(
+        &mut self,
+        operation: &mut Operation,
+        target: &Target,
+        charge: &mut Charge,
+    ) -> Result<(), SendError> {
+        let long_lengths = SHORT_MESSAGE_BYTES + 1..=self.get_limits().max_message_bytes;
+        if let Operation::Reply(request) = operation
+            && long_lengths.contains(&charge.length)
+            && let levels @ [_, 1..=u8::MAX] = self.awaited.list_reply_levels(request)
+        {
+            request.await_level = (self.budget)
+                .select_budget(target, charge.length, levels, || {
+                    list_charges(&self.entries)
+                })
+                .ok_or(SendError::Backpressure)?;
+            charge.is_in_margin = request.await_level > 0;
+            return Ok(());
+        }
+        self.check_capacity(target, *charge)
+    }
+
     /// Returns the serial number of the last send.
     pub(crate) fn get_serial_number(&self) -> u32 {
         self.serial_number
@@ -106,16 +132,23 @@ impl<State> SendTable<State> {
         })
     }
 
-    /// Returns whether a reply of any length to `request` would be accepted.
+    /// Returns the lowest await level at which a reply of any length to the sender of `request` would be accepted.
     #[inline(always)]
-    pub(crate) fn can_answer(&mut self, request: MessageId) -> bool {
+    pub(crate) fn find_answerable_level(&mut self, request: MessageId) -> u8 {
         let target = Target::Peer(request.get_peer());
-        !self
-            .budget
-            .is_full_of_replies(&target, || list_charges(&self.entries))
+        (self.budget).find_answerable_level(&target, || list_charges(&self.entries))
     }
 
-    /// Returns whether `can_answer` holds for every request, by the totals alone.
+    /// Returns that level if `request` has a lower one, and otherwise 0.
+    #[inline(always)]
+    pub(crate) fn find_missing_level(&mut self, request: MessageId) -> u8 {
+        match self.find_answerable_level(request) {
+            level @ 1.. if self.awaited.list_reply_levels(&request)[1] < level => level,
+            _ => 0,
+        }
+    }
+
+    /// Returns whether every request can be answered, by the totals alone.
     #[inline(always)]
     pub(crate) fn can_answer_all(&self) -> bool {
         self.budget.has_room_for_any_reply()

@@ -333,13 +333,13 @@ fn a_version_mismatch_names_the_peers_version() {
 }
 
 #[test]
-fn only_version_5_is_offered_and_accepted() {
+fn only_version_6_is_offered_and_accepted() {
     let own_offer = Pair::new().sides[1].takeover.build_offer();
     assert_eq!(
         (own_offer.lowest_version, own_offer.highest_version),
-        (5, 5)
+        (6, 6)
     );
-    for version in 2..=6 {
+    for version in 2..=7 {
         let offer = Offer {
             lowest_version: version,
             highest_version: version,
@@ -347,7 +347,7 @@ fn only_version_5_is_offered_and_accepted() {
         };
         let result =
             Pair::new().sides[0].handle_frame(0, Some(Frame::Offer(offer.into())), (0, &[]));
-        let expected = (version != 5).then_some(DialFailure::VersionMismatch(version));
+        let expected = (version != 6).then_some(DialFailure::VersionMismatch(version));
         assert_eq!(result.err(), expected);
     }
 }

@@ -238,7 +238,7 @@ impl Engine {
             self.refuse_oversized_message(index, number, role);
             return false;
         }
-        if !self.delivery.has_room(role, length) && self.has_queued_messages(index) {
+        if !self.delivery.has_room(role, length) && self.has_queued_messages(index, number, role) {
             if let Some(subflow) = self.data.subflows.get_mut(index) {
                 (subflow.session).handle_full_queue(now, number, role, &mut self.counters);
             }
@@ -466,6 +466,9 @@ impl Engine {
             .session
             .handle_resolved(numbers, position, &mut self.delivery.receive_budget);
         self.bulk.grants.check_update(index, &mut subflow.session);
+        if subflow.held.has_dropped_replies() {
+            self.request_held_scan(now, index);
+        }
         self.report_cancellations(now, index);
         Ok(())
     }
@@ -507,6 +510,12 @@ impl Engine {
         frame: Option<Frame<'_>>,
         position: u64,
     ) -> Result<(), PathLoss> {
+        let request_level = match frame {
+            Some(Frame::Announce { number, role, .. }) => {
+                self.get_request_level(index, number, role)
+            }
+            _ => 0,
+        };
         let Some(subflow) = self.data.subflows.get_mut(index) else {
             return Ok(());
         };
@@ -530,16 +539,18 @@ impl Engine {
                 unscheduled,
             }) => {
                 session.update_scheduling(&self.bulk.link_state);
+                let repeated_level = subflow.held.get_dropped_reply_level(number);
                 let announcement = Announcement {
                     number,
                     role,
                     length,
                     is_unscheduled: unscheduled,
+                    await_level: repeated_level.unwrap_or(request_level),
                 };
                 session.handle_announcement(
                     now,
                     announcement,
-                    subflow.held.is_dropped_reply(number),
+                    repeated_level.is_some(),
                     budget,
                     &mut self.counters,
                 )?;
@@ -581,6 +592,10 @@ impl Engine {
 
             Some(Frame::HoldingTime(duration)) => session.handle_holding_time(duration),
             Some(Frame::Deferred(count)) => session.handle_deferred_count(now, count),
+            Some(Frame::Await { number, level }) => {
+                self.handle_await(now, index, number, level);
+                return Ok(());
+            }
             Some(Frame::Cancel { number }) => {
                 return self.handle_resolved(now, index, number..number + 1, position);
             }

@@ -77,6 +77,7 @@ impl HeldMessage {
         Reservation {
             length: self.message.data.len(),
             purpose: self.ticket.map_or(Purpose::Other, |_| Purpose::Reply),
+            await_level: 0,
         }
     }
 
@@ -130,8 +131,20 @@ impl HeldMessages {
         !self.dropped_replies.is_empty()
     }
 
-    pub fn is_dropped_reply(&self, number: u64) -> bool {
-        self.dropped_replies.contains_key(&number)
+    /// Returns the await level of the reply `number`, if that has been dropped. Its first copy had memory, so the
+    /// level is at least 1.
+    pub fn get_dropped_reply_level(&self, number: u64) -> Option<u8> {
+        (self.dropped_replies.get(&number)).map(|held| held.message.id.await_level.max(1))
+    }
+
+    /// Raises the await level of the dropped reply to the call with `tag` of `engine`, and returns its number.
+    pub fn mark_dropped_reply(&mut self, engine: u32, tag: u64, level: u8) -> Option<u64> {
+        let has_call = |held: &&mut HeldMessage| {
+            (held.ticket).is_some_and(|ticket| (ticket.engine, ticket.tag) == (engine, tag))
+        };
+        let id = &mut self.dropped_replies.values_mut().find(has_call)?.message.id;
+        id.await_level = id.await_level.max(level);
+        Some(id.number)
     }
 
     pub fn take_dropped_reply(

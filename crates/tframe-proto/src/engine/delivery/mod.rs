@@ -1,15 +1,19 @@
 //! Messages and outcomes on their way to the application.
 
 mod abort;
+mod awaited;
 mod dequeue;
 pub(super) mod events;
 pub(super) mod held;
 mod queued_requests;
 mod replies;
+mod withheld;
 
-use crate::session::{ReceiveBudget, ReplyBudget, SendBudget};
+use std::collections::VecDeque;
+
+use crate::session::{AwaitedRequests, ReceiveBudget, ReplyBudget, SendBudget};
 use crate::wire::frame::Role;
-use crate::{Config, Nanos};
+use crate::{Config, MessageKey, Nanos};
 
 /// The events that the application has not dequeued, and the budgets that bound them.
 pub(super) struct DeliveryQueue {
@@ -23,15 +27,23 @@ pub(super) struct DeliveryQueue {
     pub defers_reply_receipts: bool,
     /// Whether a dequeued cancellation may have passed its request in the queue.
     may_have_cancelled_requests: bool,
+    /// What `Engine::take_awaited_request` has not returned, or `None` if that is never called.
+    await_reports: Option<VecDeque<(MessageKey, u8)>>,
 }
 
 impl DeliveryQueue {
-    pub fn new(engine_index: usize, config: &Config, replies: ReplyBudget) -> Self {
+    pub fn new(
+        engine_index: usize,
+        config: &Config,
+        replies: ReplyBudget,
+        awaited: AwaitedRequests,
+    ) -> Self {
         Self {
             accepts_delay: false,
             defers_reply_receipts: false,
             may_have_cancelled_requests: false,
-            events: events::EventQueues::new(engine_index),
+            await_reports: None,
+            events: events::EventQueues::new(engine_index, awaited),
             lending: events::LendingPeriod::default(),
             send_budget: SendBudget::new(config.limits.clone(), config.engine_count > 1),
             receive_budget: ReceiveBudget::new(&config.limits, config.buffer_pool.clone(), replies),

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use crate::Nanos;
 use crate::engine::Engine;
 use crate::engine::data::handler::{Handler, MessageView, Origin, Recipient, Source};
-use crate::engine::group::{Command, Handoff, ShortReply};
-use crate::event::{Destination, Event, Message, MessageId, MessageKind, PeerIdentity};
+use crate::engine::group::{Handoff, ShortReply};
+use crate::event::{Event, Message, MessageId, MessageKind, PeerIdentity};
 use crate::session::Ticket;
 
 impl Engine {
@@ -149,14 +149,5 @@ impl Engine {
     #[inline]
     pub fn release_reply(&mut self, length: usize) {
         (self.delivery.receive_budget.replies).remove_unread_reply(length);
-    }
-
-    /// States that the application is waiting for its call with `tag`, and may read no other reply first.
-    /// That reply then passes a budget that is full of unread ones, and is not refused for it.
-    pub fn await_reply(&mut self, now: Nanos, destination: Destination<'_>, tag: u64) {
-        let engine = self.index as u32;
-        if let Ok(target) = self.convert_destination(destination) {
-            self.broadcast_command(now, target, || Command::AwaitReply { tag, engine });
-        }
     }
 }

@@ -297,3 +297,20 @@ fn failed_dial_fails_no_held_message_of_a_sender_that_returns() {
         assert!((0..3).all(|tag| payloads.contains(&&create_payload(tag, length)[..])));
     }
 }
+
+/// See `journal/bugs/failed-long-reply-hangs-its-call.md`.
+#[test]
+fn dropped_reply_that_its_server_has_failed_fails_its_call() {
+    for length in [2000, LONG_BYTES] {
+        let mut pair = create_small_pair();
+        hold_replies(&mut pair, 2, length, 600 * SECOND);
+        pair.run_disconnected(35 * SECOND);
+        assert_eq!(super::deadlines::list_failures(&pair.events[1]).len(), 2);
+        pair.run(3 * SECOND);
+        assert_eq!(
+            super::deadlines::list_failures(&pair.events[0]),
+            [(FailureReason::ReplyFailed, Delivery::Yes); 2]
+        );
+        assert_eq!(pair.engines[0].get_receive_usage(), (0, 0));
+    }
+}

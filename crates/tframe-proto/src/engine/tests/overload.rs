@@ -460,7 +460,7 @@ fn twenty_peers_can_use_nine_tenths_of_the_total_limit() {
 fn replies_and_other_sends_have_separate_budgets() {
     for are_replies_first in [true, false] {
         let (mut pair, data) = (Pair::new(), Bytes::from(vec![0; 4 << 20]));
-        start_calls(&mut pair, 0..100, 10);
+        start_calls(&mut pair, 0..200, 10);
         pair.run(10 * MILLISECOND);
         let (requests, now) = (list_requests(&pair), pair.now);
         for is_reply in [are_replies_first, !are_replies_first] {
@@ -473,7 +473,7 @@ fn replies_and_other_sends_have_separate_budgets() {
                     .send(now, request.get_peer().into(), (&data).into(), options)
                     .is_ok(),
             });
-            assert_eq!(accepted.count(), if is_reply { 64 } else { 32 });
+            assert_eq!(accepted.count(), if is_reply { 128 } else { 32 });
         }
     }
 }

@@ -9,7 +9,9 @@ use crate::{
     MessageKind, MessageView, Nanos, SECOND, SendOptions,
 };
 
-fn extract_messages(events: impl IntoIterator<Item = Event>) -> impl Iterator<Item = Message> {
+pub(super) fn extract_messages(
+    events: impl IntoIterator<Item = Event>,
+) -> impl Iterator<Item = Message> {
     events.into_iter().filter_map(|event| match event {
         Event::Message(message) => Some(message),
         _ => None,
@@ -17,7 +19,7 @@ fn extract_messages(events: impl IntoIterator<Item = Event>) -> impl Iterator<It
 }
 
 /// Replies to side 1's messages, from the newest to the oldest.
-fn reply_to_all(pair: &mut Pair, length: usize) {
+pub(super) fn reply_to_all(pair: &mut Pair, length: usize) {
     let data = Bytes::from(vec![0; length]);
     for request in extract_messages(pair.events[1].drain(..).rev()) {
         let options = SendOptions::default();
@@ -35,7 +37,7 @@ fn create_pair_with_request(timeout_ns: Nanos) -> Pair {
 }
 
 /// Runs for `duration`, with `read_events` as side 0's application.
-fn run_with_reader(
+pub(super) fn run_with_reader(
     pair: &mut Pair,
     duration: Nanos,
     mut read_events: impl FnMut(&mut Engine, Nanos),
@@ -164,7 +166,7 @@ fn create_pair_with_replies(length: usize) -> Pair {
 
 /// Keeps the tags of replies unread, as the queue of an `Endpoint` does.
 #[derive(Default)]
-struct UnreadTags(Vec<u64>);
+pub(super) struct UnreadTags(pub(super) Vec<u64>);
 
 impl Handler for UnreadTags {
     fn handle_message(&mut self, reply: MessageView<'_>) {
@@ -220,7 +222,6 @@ fn slow_reader_loses_no_reply() {
 
 /// See `journal/bugs/slow-call-fails-later-replies.md`.
 #[test]
-#[should_panic(expected = "ReplyFailed")]
 fn slow_call_of_an_ordered_reader_fails_no_later_call() {
     let mut pair = create_pair_with_replies(65_536);
     let (server, tag) = (get_address(1).into(), CALL_COUNT as u64);
@@ -232,7 +233,7 @@ fn slow_call_of_an_ordered_reader_fails_no_later_call() {
         SendOptions { tag, timeout_ns },
     ))
     .unwrap();
-    pair.engines[0].await_reply(pair.now, server, tag);
+    pair.engines[0].await_reply(pair.now, server, tag, 1);
     run_with_reader(&mut pair, 11 * SECOND, |_, _| {});
     pair.run(SECOND);
     assert_eq!(list_failures(&pair.events[0]), []);
@@ -256,7 +257,7 @@ fn awaited_replies_pass_unread_ones() {
                     engine.release_reply(length);
                     next_tag += 1;
                 }
-                engine.await_reply(now, get_address(1).into(), next_tag);
+                engine.await_reply(now, get_address(1).into(), next_tag, 1);
             });
         }
         assert_eq!(

@@ -1,27 +1,48 @@
 //! Tells the engines which calls the application is waiting for, while its unread replies take much memory.
 //!
 //! An application that awaits its calls in order reads none of those replies before the awaited one.
+//!
+//! A future that has been polled may never be polled again, and its reply then stays unread in the margin. If that
+//! fills and nothing is read, the pending calls are woken, and those that are polled again get the next await level.
 
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
+use parking_lot::MutexGuard;
 use tframe_io::queue::Urgency;
-use tframe_proto::{Limits, is_budgeted_reply};
+use tframe_proto::{
+    AWAIT_REPEAT_NS, Limits, MAX_AWAIT_LEVEL, Nanos, compute_margin, is_budgeted_reply,
+};
 
 use super::{Channel, State};
+use crate::endpoint::shared::{Notifications, Shared};
 use crate::endpoint::slots::Progress;
 use crate::interface::Command;
+use crate::read_clock;
 
-/// While this bit of [`UnreadReplies::state`] is set, each call whose future waits has been reported.
+/// While this bit of [`UnreadReplies::state`] is set, the calls whose futures wait are reported.
 const SCARCE_BIT: usize = 1 << (usize::BITS - 1);
+/// How long no reply must be read before the pending calls are woken, and again before their level is raised.
+const CHECK_INTERVAL_NS: Nanos = 2_000_000;
 
 /// The long replies in the slots of all channels.
-#[derive(Default)]
 pub(in crate::endpoint) struct UnreadReplies {
     /// Their bytes and [`SCARCE_BIT`]. As one word, no channel can clear the bit because of an earlier count.
     state: AtomicUsize,
-    channels: OnceLock<Vec<Weak<Channel>>>,
+    /// How many have been read while that bit was set.
+    read_count: AtomicU64,
+    /// When [`AwaitReporter::report_calls`] is due.
+    check_at: AtomicU64,
+}
+
+impl Default for UnreadReplies {
+    fn default() -> Self {
+        Self {
+            state: AtomicUsize::new(0),
+            read_count: AtomicU64::new(0),
+            check_at: AtomicU64::new(Nanos::MAX),
+        }
+    }
 }
 
 /// Returns the unread bytes above which memory is scarce. It stays so down to half of that.
@@ -30,54 +51,138 @@ fn compute_threshold(limits: &Limits) -> usize {
 }
 
 impl UnreadReplies {
-    pub(in crate::endpoint) fn set_channels(&self, channels: &[Arc<Channel>]) {
-        (self.channels).get_or_init(|| channels.iter().map(Arc::downgrade).collect());
-    }
-
     #[inline(always)]
     pub(super) fn is_memory_scarce(&self) -> bool {
         self.state.load(Relaxed) & SCARCE_BIT != 0
     }
 
-    /// Returns whether [`report_awaited_calls`](Self::report_awaited_calls) must follow.
+    /// Returns the lowest await level whose margin the unread replies have not filled, or the highest.
+    fn find_open_level(&self, limits: &Limits) -> u8 {
+        let byte_count = self.state.load(SeqCst) & !SCARCE_BIT;
+        let excess_bytes = byte_count.saturating_sub(limits.receive_long_bytes);
+        (1..MAX_AWAIT_LEVEL)
+            .find(|&level| excess_bytes < compute_margin(level, limits.max_message_bytes))
+            .unwrap_or(MAX_AWAIT_LEVEL)
+    }
+
+    /// Returns whether [`Notifications::schedule_await_check`] must follow.
     #[inline(always)]
     pub(super) fn add_reply(&self, length: usize, limits: &Limits) -> bool {
         is_budgeted_reply(length)
-            && self.state.fetch_add(length, Relaxed) + length > compute_threshold(limits)
-            && self.state.fetch_or(SCARCE_BIT, Relaxed) & SCARCE_BIT == 0
+            && self.state.fetch_add(length, SeqCst) + length > compute_threshold(limits)
+            && (self.state.fetch_or(SCARCE_BIT, SeqCst) & SCARCE_BIT == 0
+                || self.find_open_level(limits) > 1)
     }
 
     #[inline(always)]
     pub(super) fn remove_reply(&self, length: usize, limits: &Limits) {
         if is_budgeted_reply(length) {
-            _ = self.state.fetch_update(Relaxed, Relaxed, |state| {
+            let result = self.state.fetch_update(Relaxed, Relaxed, |state| {
                 let byte_count = (state - length) & !SCARCE_BIT;
                 Some(match byte_count <= compute_threshold(limits) / 2 {
                     true => byte_count,
                     false => state - length,
                 })
             });
+            if result.is_ok_and(|state| state & SCARCE_BIT != 0) {
+                self.read_count.fetch_add(1, Relaxed);
+            }
         }
     }
 
-    /// The caller must hold no channel's lock.
+    pub(in crate::endpoint) fn get_check_time(&self) -> Nanos {
+        self.check_at.load(Relaxed)
+    }
+}
+
+impl Notifications {
+    /// Makes the thread of engine 0 run its [`AwaitReporter`] soon.
     #[cold]
-    pub(super) fn report_awaited_calls(&self) {
-        let primaries = (self.channels.get().into_iter().flatten()).filter_map(Weak::upgrade);
-        let list_channels = |primary: Arc<Channel>| {
-            [primary.list_shards(), std::slice::from_ref(&primary)].concat()
-        };
-        for channel in primaries.flat_map(list_channels) {
-            let mut state = channel.state.lock();
-            let State {
-                slots, commands, ..
-            } = &mut *state;
-            for slot in slots.iter() {
-                if matches!(slot.state, Progress::Pending(Some(_))) {
-                    commands.push(Command::AwaitReply(slot.target.clone(), slot.tag));
-                }
-            }
-            channel.flush_and_unlock(state, Urgency::Immediate);
+    pub(super) fn schedule_await_check(&self) {
+        let time = read_clock() + CHECK_INTERVAL_NS;
+        if time < self.unread_replies.check_at.fetch_min(time, SeqCst)
+            && let Some(channel) = self.list_primary_channels().next()
+        {
+            channel.wake_worker();
         }
+    }
+}
+
+/// The periodic part of the reports.
+#[derive(Default)]
+pub(in crate::endpoint) struct AwaitReporter {
+    /// The read count and the open level at the last check.
+    progress: (u64, u8),
+    /// How many checks in a row have found those unchanged.
+    stall_count: u8,
+    repeat_at: Nanos,
+}
+
+impl AwaitReporter {
+    pub(in crate::endpoint) fn report_calls(&mut self, now: Nanos, shared: &Shared) {
+        let unread = &shared.notifications.unread_replies;
+        unread.check_at.store(Nanos::MAX, SeqCst);
+        let open_level = unread.find_open_level(&shared.channels[0].get_limits());
+        if !unread.is_memory_scarce() {
+            return;
+        }
+        let progress = (unread.read_count.load(Relaxed), open_level);
+        self.stall_count = match std::mem::replace(&mut self.progress, progress) == progress {
+            true => self.stall_count.saturating_add(1),
+            false => 0,
+        };
+        let is_repeated = now >= self.repeat_at;
+        if is_repeated {
+            self.repeat_at = now + AWAIT_REPEAT_NS;
+        }
+        let (level, wake_level) = match self.stall_count {
+            0 => (1, 0),
+            1 => (1, open_level),
+            _ => (open_level, 0),
+        };
+        for channel in shared.list_channels() {
+            channel.report_waiting_calls(level, wake_level, is_repeated);
+        }
+        let check_at = match open_level > 1 && self.stall_count < 2 {
+            true => read_clock() + CHECK_INTERVAL_NS,
+            false => self.repeat_at,
+        };
+        unread.check_at.fetch_min(check_at, SeqCst);
+    }
+}
+
+impl Channel {
+    /// Follows a poll of the pending send with `tag` while memory is scarce.
+    #[cold]
+    pub(super) fn report_polled_call(&self, mut state: MutexGuard<'_, State>, tag: u64) {
+        let open_level = (self.notifications.unread_replies).find_open_level(&state.limits);
+        match state.slots.mark_awaited(tag) {
+            Some(command) => self.push_and_unlock(state, command),
+            None => drop(state),
+        }
+        if open_level > 1 {
+            self.notifications.schedule_await_check();
+        }
+    }
+
+    /// Raises the calls whose futures wait to `min_level`, and reports them if that is new or `is_repeated`. Those
+    /// that stay below `wake_level` are woken, and do not count as waiting until they are polled again.
+    fn report_waiting_calls(&self, min_level: u8, wake_level: u8, is_repeated: bool) {
+        let mut wakers = Vec::new();
+        let mut state = self.state.lock();
+        let State {
+            slots, commands, ..
+        } = &mut *state;
+        for slot in slots.iter_mut() {
+            if let Progress::Pending(waker @ Some(_), level) = &mut slot.state {
+                if *level < min_level || is_repeated {
+                    *level = min_level.max(*level);
+                    commands.push(Command::AwaitReply(slot.target.clone(), slot.tag, *level));
+                }
+                wakers.extend(waker.take_if(|_| *level < wake_level));
+            }
+        }
+        self.flush_and_unlock(state, Urgency::Immediate);
+        wakers.into_iter().for_each(std::task::Waker::wake);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tframe_io::queue::{Consumer, Urgency};
 use tframe_proto::{LEASE_NS, Nanos};
 
-use super::channel::Channel;
+use super::channel::{AwaitReporter, Channel};
 use super::direct::{BorrowedRunner, LendingSchedule};
 use super::pacer::Pacer;
 use super::runner::Runner;
@@ -40,6 +40,7 @@ pub(super) struct Worker {
     has_spare_cpu: bool,
     sharding: Sharding,
     pacer: Pacer,
+    await_reporter: AwaitReporter,
     exchange_at: Nanos,
     /// When commands were last taken.
     apply_time: Nanos,
@@ -67,6 +68,7 @@ impl Worker {
             ready_at: shared.ready_time,
             shared,
             pacer: Pacer::default(),
+            await_reporter: AwaitReporter::default(),
             exchange_at: 0,
             apply_time: 0,
             renew_at: 0,
@@ -248,7 +250,14 @@ impl Worker {
             .min(self.get_memory_release_time())
             .min(self.channel.get_reservation_deadline())
             .min(self.get_renewal_time());
-        deadline.min(self.get_watcher_deadline())
+        (deadline.min(self.get_watcher_deadline())).min(self.get_await_check_time())
+    }
+
+    fn get_await_check_time(&self) -> Nanos {
+        match self.index {
+            0 => self.shared.notifications.unread_replies.get_check_time(),
+            _ => Nanos::MAX,
+        }
     }
 
     /// Only engine 0 scans the watchers, because it could sleep through a deadline that another's scan sets.
@@ -278,6 +287,9 @@ impl Worker {
             self.command_time = None;
             (self.channel.list_shards().iter().chain([&self.channel]))
                 .for_each(|channel| channel.release_idle_memory());
+        }
+        if now >= self.get_await_check_time() {
+            self.await_reporter.report_calls(now, &self.shared);
         }
         if now >= self.get_watcher_deadline() {
             (self.shared.notifications.cancellations.watchers).wake_expired(now);
