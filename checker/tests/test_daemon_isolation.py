@@ -292,8 +292,11 @@ def test_slow_device_delays_only_its_own_clients(lab: Lab) -> None:
     daemon.start_client("second", PORT + 1)
     assert len(daemon.get_status()["clients"]) == 2
     cluster.wait_until(lambda: not pod.namespace.run_command("ss -Htl"), 10, "released ports")
+    # A daemon that is silent for 5 s fails a bind.
+    successor = daemon.spawn_client("pod", host=pod)
+    cluster.run_for(6)
     tracer.kill()
-    daemon.start_client("pod", host=pod)
+    cluster.wait_for_ready(successor)
 
 
 @pytest.mark.parametrize("delay", ["300us", "2ms"])

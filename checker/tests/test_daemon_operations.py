@@ -132,6 +132,15 @@ def test_service_without_its_daemon_fails_every_health_check(lab: Lab) -> None:
     cluster.check_promises(allow_failures=True)
 
 
+def test_service_is_healthy_after_its_setuid(lab: Lab) -> None:
+    host = lab.create_network(1).hosts[0]
+    config = f'{APPLICATIONS["endpoint"]}\n{METRICS_CONFIG}\ndaemon = "{Daemon(lab, host).socket_path}"'
+    lab.cluster.start_process("service", host, config=config, wrapper=["env", "TFRAME_USER_ID=65534"])
+    lab.cluster.wait_until(
+        lambda: "200 OK" in host.namespace.fetch_page(METRICS_PORT, "/health"), 10, "healthy service"
+    )
+
+
 @pytest.mark.parametrize("application", ["pipe", "endpoint", "direct"])
 def test_service_with_a_stopped_daemon_fails_the_tcp_health_check(lab: Lab, application: str) -> None:
     cluster = lab.cluster

@@ -22,6 +22,7 @@ from .record import Incarnation, Record
 WITHOUT_CAPABILITIES = ("setpriv", "--bounding-set=-all", "--inh-caps=-all", "--no-new-privs")
 DAEMON_FAULTS = ("kill daemon", "pause daemon")
 INTERFACE_VERSION = 8
+PENDING_ANSWER = b"\2"
 DPDK_CONFIG = f"""device = "dpdk"
 [dpdk]
 port = "net_af_packet0,iface={HOST_INTERFACE},framecnt=4096"
@@ -210,7 +211,9 @@ class RawClient:
         # An attach request with silence_timeout_s = 30. Every other setting is absent, false or empty.
         request = bytes(6) + struct.pack("<Q", 30) + bytes(14)
         socket.send_fds(self.control, [request], [each.fileno() for each in sockets])
-        self.answer, self.descriptors, _, _ = socket.recv_fds(self.control, 1 << 14, 4)
+        self.answer = PENDING_ANSWER
+        while self.answer == PENDING_ANSWER:
+            self.answer, self.descriptors, _, _ = socket.recv_fds(self.control, 1 << 14, 4)
         self.queues = [mmap.mmap(descriptor, 0) for descriptor in self.descriptors]
         for descriptor in self.descriptors:
             daemon.lab.resources.callback(os.close, descriptor)

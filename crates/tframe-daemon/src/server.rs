@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::event::{PollFd, PollFlags};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use tframe::attached::{
     self, ControlListener, ControlSocket, HostedDevice, HostedEndpoint, Request, Settings, Signal,
 };
@@ -26,6 +26,11 @@ const MAX_CONNECTIONS: usize = 2048;
 const MAX_CONNECTIONS_PER_USER: usize = 512;
 /// How long accepting stops after an error such as the descriptor limit.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
+/// A client that waits for its device gets a sign of life this often, which restarts its timeout.
+const PENDING_REPORT_INTERVAL: Timespec = Timespec {
+    tv_sec: 1,
+    tv_nsec: 0,
+};
 /// A snapshot waits for this many times the duration of its user's previous one, which stalled the workers.
 const STATUS_INTERVAL_RATIO: u32 = 4;
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(50);
@@ -78,13 +83,15 @@ fn check_limits(callers: &[Weak<Caller>], user_id: u32, is_attached: bool) -> io
 
 type AcquiredDevice = (Arc<DeviceEntry>, Arc<SharedDevice>);
 
+/// The requesting user, or `None` for the metrics listener, and the clients that it requests.
+type StatusKey = (Option<u32>, StatusFilter);
+
 pub(crate) struct Server {
     config: Config,
     workers: Arc<[WorkerHandle]>,
     devices: Mutex<DeviceTable>,
     callers: Mutex<Vec<Weak<Caller>>>,
-    /// By user, and `None` for the metrics listener.
-    next_status_times: Mutex<FxHashMap<Option<u32>, Arc<Mutex<Instant>>>>,
+    next_status_times: Mutex<FxHashMap<StatusKey, Arc<Mutex<Instant>>>>,
     start_time: Nanos,
     attach_count: AtomicU64,
     rejection_count: Arc<AtomicU64>,
@@ -178,7 +185,10 @@ impl Server {
                 PollFd::new(socket, PollFlags::empty()),
                 PollFd::new(&reader, PollFlags::empty()),
             ];
-            rustix::io::retry_on_intr(|| rustix::event::poll(&mut watched, None))?;
+            let timeout = Some(&PENDING_REPORT_INTERVAL);
+            while rustix::io::retry_on_intr(|| rustix::event::poll(&mut watched, timeout))? == 0 {
+                attached::report_pending_request(socket);
+            }
             if !watched[0].revents().is_empty() {
                 drop(ports);
                 return Err(ErrorKind::ConnectionReset.into());
@@ -239,19 +249,14 @@ impl Server {
             Request::Attach(settings) => {
                 self.attach_client(socket, caller.clone(), settings, descriptors)
             }
-            Request::Status(incarnation) => {
+            Request::Status(token) => {
                 let operators = [0, rustix::process::geteuid().as_raw()];
-                let user_id = Some(caller.user_id).filter(|user_id| !operators.contains(user_id));
-                attached::send_status(
-                    &socket,
-                    &self.get_status(
-                        Some(caller.user_id),
-                        StatusFilter {
-                            user_id,
-                            incarnation,
-                        },
-                    ),
-                )
+                let filter = match token {
+                    Some(token) => StatusFilter::Client(token),
+                    None if operators.contains(&caller.user_id) => StatusFilter::All,
+                    None => StatusFilter::User(caller.user_id),
+                };
+                attached::send_status(&socket, &self.get_status(Some(caller.user_id), filter))
             }
         }
     }
@@ -322,12 +327,13 @@ impl Server {
         Ok(())
     }
 
-    /// Returns a snapshot. It waits only for the earlier requests of the user `requester`.
+    /// Returns a snapshot. It waits only for the earlier requests of the user `requester` with the same `filter`.
+    /// Those for single clients then cost the workers no more than those for all of them.
     pub(crate) fn get_status(&self, requester: Option<u32>, filter: StatusFilter) -> DaemonStatus {
         let next_time = {
             let (mut times, now) = (self.next_status_times.lock(), Instant::now());
             times.retain(|_, time| Arc::get_mut(time).is_none_or(|time| *time.get_mut() > now));
-            let entry = times.entry(requester);
+            let entry = times.entry((requester, filter));
             entry.or_insert_with(|| Arc::new(now.into())).clone()
         };
         let mut next_time = next_time.lock();
@@ -375,19 +381,25 @@ mod tests {
     }
 
     #[test]
-    fn status_request_waits_only_for_those_of_its_user() {
+    fn status_request_waits_only_for_those_of_its_user_for_the_same_clients() {
         let server = Arc::new(Server::start(&Config::default()).unwrap());
         server.get_status(Some(1001), StatusFilter::default());
-        let next_time = server.next_status_times.lock()[&Some(1001)].clone();
+        let next_time = server.next_status_times.lock()[&(Some(1001), StatusFilter::All)].clone();
         let _running_request = next_time.lock();
         let (sender, receiver) = mpsc::channel();
-        for user_id in [1001, 1000] {
+        let own_request = (1001, StatusFilter::Client(7));
+        for (user_id, filter) in [
+            (1001, StatusFilter::All),
+            (1000, StatusFilter::All),
+            own_request,
+        ] {
             let (server, sender) = (server.clone(), sender.clone());
             std::thread::spawn(move || {
-                server.get_status(Some(user_id), StatusFilter::default());
-                _ = sender.send(user_id);
+                server.get_status(Some(user_id), filter);
+                _ = sender.send((user_id, filter));
             });
         }
-        assert_eq!(receiver.recv_timeout(Duration::from_secs(20)), Ok(1000));
+        let answered = [(); 2].map(|()| receiver.recv_timeout(Duration::from_secs(20)).unwrap());
+        assert!(answered.contains(&(1000, StatusFilter::All)) && answered.contains(&own_request));
     }
 }

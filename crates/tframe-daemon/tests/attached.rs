@@ -177,6 +177,57 @@ fn loss_of_the_daemon_cancels_only_the_unanswered_requests_of_a_poller() {
 }
 
 #[test]
+fn server_cancels_the_request_of_a_caller_that_has_attached_again() {
+    let mut host = Host::start();
+    let (caller, server) = (host.bind_endpoint(), bind_embedded_endpoint());
+    let caller = caller.with_timeout(6 * TIMEOUT);
+    let _call = caller.call(server.get_info().address, b"").unwrap();
+    let request = server.recv_timeout(TIMEOUT).unwrap();
+    // The server has seen the caller running well after its start.
+    std::thread::sleep(Duration::from_millis(600));
+    host.restart_daemon();
+    wait_until("cancellation", || server.is_cancelled(&request));
+}
+
+#[test]
+fn start_silence_ends_without_a_daemon() {
+    let mut host = Host::start();
+    let mut poller = host.bind_poller();
+    host.daemon = None;
+    wait_until("readiness", || {
+        poller.poll();
+        poller.is_ready()
+    });
+}
+
+#[test]
+fn shutdown_without_a_daemon_ends_the_wait_and_the_reattachment() {
+    let mut host = Host::start();
+    let mut poller = host.bind_poller();
+    (poller.send(poller.get_info().address, b"", LONG_OPTIONS)).unwrap();
+    host.daemon = None;
+    assert!(matches!(wait_for_event(&mut poller), Event::Failed { .. }));
+    // This poll starts to wait for the next daemon.
+    poller.poll();
+    poller.shut_down(TIMEOUT);
+    assert!(poller.wait(Some(TIMEOUT)) && poller.is_closed());
+    host.restart_daemon();
+    std::thread::sleep(Duration::from_millis(300));
+    let status = tframe::DaemonStatus::fetch(&host.socket_path).unwrap();
+    assert_eq!(status.attach_count, 0);
+}
+
+#[test]
+fn bind_of_a_port_in_use_fails_at_the_embedded_timeout() {
+    let host = Host::start();
+    let listener = std::net::TcpListener::bind(ADDRESS).unwrap();
+    let start = Instant::now();
+    Poller::bind(listener.local_addr().unwrap(), &host.create_config()).unwrap_err();
+    // It takes 1 s.
+    assert!(start.elapsed() < TIMEOUT / 2, "{:?}", start.elapsed());
+}
+
+#[test]
 fn receipt_waits_for_the_dequeue_of_an_application_that_polls_rarely() {
     let host = Host::start();
     let (sender, mut receiver) = (host.bind_endpoint(), host.bind_poller());

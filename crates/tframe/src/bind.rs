@@ -567,7 +567,7 @@ pub(crate) fn create_embedded_pollers(
         .map_err(BindError::System)
 }
 
-fn draw_random<const N: usize>() -> Result<[u8; N], BindError> {
+pub(crate) fn draw_random<const N: usize>() -> Result<[u8; N], BindError> {
     let mut bytes = [0; N];
     rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
         .map_err(|error| BindError::System(error.into()))?;

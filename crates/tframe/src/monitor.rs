@@ -109,6 +109,8 @@ struct Shared {
     infos: InfoList,
     /// The socket of the daemon that has the engine.
     daemon: Option<PathBuf>,
+    /// That of its current engine.
+    status_token: Mutex<u128>,
     watcher: std::sync::Weak<Watcher>,
     start_time: Nanos,
     signals: Vec<Arc<Signal>>,
@@ -146,6 +148,7 @@ impl Monitor {
         let shared = Arc::new(Shared {
             infos: InfoList::new(info),
             daemon,
+            status_token: Mutex::new(0),
             watcher: watcher.map(Arc::downgrade).unwrap_or_default(),
             start_time: read_clock(),
             snapshots: Mutex::new(signals.iter().map(|_| Arc::default()).collect()),
@@ -198,6 +201,10 @@ impl Monitor {
         }
     }
 
+    pub(crate) fn set_status_token(&self, token: u128) {
+        *self.0.status_token.lock() = token;
+    }
+
     pub(crate) fn replace_info(&self, info: EndpointInfo) {
         self.0
             .infos
@@ -238,12 +245,9 @@ impl Monitor {
     }
 
     fn collect_snapshots(&self) -> EndpointStatus {
+        let token = *self.0.status_token.lock();
         if let Some(path) = &self.0.daemon
-            && let Some(status) = fetch_client_status(
-                path,
-                self.get_info().incarnation,
-                get_deadline(SNAPSHOT_TIMEOUT),
-            )
+            && let Some(status) = fetch_client_status(path, token, get_deadline(SNAPSHOT_TIMEOUT))
         {
             return status;
         }

@@ -39,11 +39,14 @@ const SLOW_PASS_NS: Nanos = 2_000_000;
 /// A client stays among those for this long, so that a short pass between its slow ones does not exempt it.
 const SLOW_CLIENT_NS: Nanos = 1_000_000_000;
 
-/// Which clients a snapshot covers. `None` matches all.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct StatusFilter {
-    pub(crate) user_id: Option<u32>,
-    pub(crate) incarnation: Option<u64>,
+/// Which clients a snapshot covers.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) enum StatusFilter {
+    #[default]
+    All,
+    User(u32),
+    /// The one with this status token.
+    Client(u128),
 }
 
 pub(crate) struct Client {
@@ -377,9 +380,11 @@ impl Worker {
                 user_id,
                 ..
             } = *client.caller;
-            let incarnation = client.endpoint.get_info().incarnation;
-            let is_selected = filter.user_id.is_none_or(|other| other == user_id)
-                && filter.incarnation.is_none_or(|other| other == incarnation);
+            let is_selected = match filter {
+                StatusFilter::All => true,
+                StatusFilter::User(other) => other == user_id,
+                StatusFilter::Client(token) => token == client.endpoint.get_status_token(),
+            };
             is_selected.then(|| ClientStatus {
                 process_id,
                 user_id,

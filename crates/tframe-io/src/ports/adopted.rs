@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixDatagram;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
 use socket2::{Protocol, SockRef, Socket, Type};
 
@@ -61,7 +62,16 @@ impl Ports {
 
     /// Like [`reserve`](Self::reserve), and leaves what needs privileges to [`adopt`](Self::adopt).
     pub fn reserve_for_daemon(address: SocketAddr, dial_port_count: usize) -> Result<Self, Error> {
-        let (port, listener) = bind_socket(address, BIND_TIMEOUT)?;
+        Self::reserve_for_daemon_within(address, dial_port_count, BIND_TIMEOUT)
+    }
+
+    /// The same, with the `timeout` of the wait for a port in use.
+    pub fn reserve_for_daemon_within(
+        address: SocketAddr,
+        dial_port_count: usize,
+        timeout: Duration,
+    ) -> Result<Self, Error> {
+        let (port, listener) = bind_socket(address, timeout)?;
         grow_descriptor_table(&listener);
         describe_failure(listener.listen(ACCEPT_BACKLOG), address)?;
         let mut ports = Self::new_unfiltered(replace_port(address, port), listener);

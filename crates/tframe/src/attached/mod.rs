@@ -23,7 +23,9 @@ mod tests;
 
 pub use self::control::{ControlListener, ControlSocket};
 pub use self::fuzzing::check_client_memory;
-pub use self::handshake::{INTERFACE_VERSION, Request, Settings, read_request, refuse_request};
+pub use self::handshake::{
+    INTERFACE_VERSION, Request, Settings, read_request, refuse_request, report_pending_request,
+};
 pub use self::hosted::{HostedDevice, HostedEndpoint};
 pub(crate) use self::poller::AttachedPoller;
 pub(crate) use self::status::fetch_client_status;

@@ -60,24 +60,20 @@ pub fn get_draining_path(socket_path: &Path) -> PathBuf {
 
 pub(crate) fn fetch_client_status(
     path: &Path,
-    incarnation: u64,
+    token: u128,
     deadline: Nanos,
 ) -> Option<EndpointStatus> {
     [path, &get_draining_path(path)]
         .into_iter()
         .find_map(|path| {
-            let mut status = fetch_status(path, Some(incarnation), deadline).ok()?;
+            let mut status = fetch_status(path, Some(token), deadline).ok()?;
             Some(status.clients.pop()?.endpoint)
         })
 }
 
-fn fetch_status(
-    path: &Path,
-    incarnation: Option<u64>,
-    deadline: Nanos,
-) -> io::Result<DaemonStatus> {
+fn fetch_status(path: &Path, token: Option<u128>, deadline: Nanos) -> io::Result<DaemonStatus> {
     let socket = connect_to_daemon(path, deadline)?;
-    socket.send_until(deadline, &Request::Status(incarnation), &[])?;
+    socket.send_until(deadline, &Request::Status(token), &[])?;
     let mut json = Vec::new();
     loop {
         let (chunk, _) = socket.receive_until::<Vec<u8>>(deadline)?;
