@@ -155,12 +155,8 @@ impl Engine {
 
     /// Keeps the other engines running for a new reply or path. Returns false if they may have stopped.
     #[cold]
-    pub(crate) fn extend_drain(&self) -> bool {
-        let is_draining = !self.group.is_drained();
-        if is_draining {
-            self.group.set_drained(false);
-        }
-        is_draining
+    pub(crate) fn extend_drain(&mut self) -> bool {
+        self.group.set_drained(false)
     }
 
     /// Returns whether the sender of `hello` may connect. A drain admits the peers that it waits for, and
@@ -254,7 +250,9 @@ impl Engine {
                 && !self.control.handshakes.has_unfinished()
                 && std::sync::Arc::strong_count(&self.control.binding_guard) == 1
                 && self.data.final_packets.is_empty()
-                && self.control.actions.is_empty(),
+                && self.control.actions.is_empty()
+                && !(0..self.group.get_engine_count())
+                    .any(|index| self.group.has_incoming_peers(index)),
         );
     }
 }

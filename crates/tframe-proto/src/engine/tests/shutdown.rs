@@ -123,6 +123,28 @@ fn binding_in_a_hand_off_queue_keeps_the_drain_open() {
 }
 
 #[test]
+fn hello_does_not_reopen_an_endpoint_whose_other_engine_has_closed() {
+    let mut pair = Pair::new();
+    let mut config = Config::clone(&pair.engines[1].config);
+    config.engine_count = 2;
+    let mut engines = Engine::create_group(config, 0);
+    let (now, client) = (pair.now, &mut pair.engines[0]);
+    client.shut_down(now, now + SECOND);
+    for engine in &mut engines {
+        engine.shut_down(now, now + SECOND);
+        engine.handle_timers(now);
+    }
+    assert!(engines.pop().unwrap().is_closed());
+    let dialer = SubflowId {
+        index: 0,
+        generation: 0,
+    };
+    let hello = client.build_hello(dialer, get_address(1));
+    assert!((engines[0].admit_initiator(now, &hello, get_address(0))).is_err());
+    assert!(engines[0].is_closed());
+}
+
+#[test]
 fn hello_at_a_drained_engine_keeps_the_other_engines_open() {
     for has_hello in [false, true] {
         let mut pair = Pair::new();
