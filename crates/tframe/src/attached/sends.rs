@@ -64,6 +64,18 @@ struct TagIndex {
     max_length: usize,
 }
 
+/// The first send to it makes each engine dial it, because a killed daemon resets no flow.
+struct AwaitedPeer {
+    address: SocketAddr,
+    is_dialled: bool,
+}
+
+impl AwaitedPeer {
+    fn take_dial(&mut self) -> Option<Command> {
+        (!std::mem::replace(&mut self.is_dialled, true)).then_some(Command::Connect(self.address))
+    }
+}
+
 pub(super) struct OpenSends {
     pub(super) table: SendTable<OpenSend>,
     /// The last [`Notice::Awaited`]. An `Endpoint` shares the table's levels, and needs it to retry its replies.
@@ -76,8 +88,7 @@ pub(super) struct OpenSends {
     /// A cancellation builds it, so that other applications do not pay for it.
     tag_index: Option<TagIndex>,
     /// The peers of earlier engines that the current one does not know yet. Sends to them stay `Unsent`.
-    /// The first such send takes the peer's address and dials it, because a killed daemon resets no flow.
-    awaited_names: FxHashMap<String, Option<SocketAddr>>,
+    awaited_names: FxHashMap<String, AwaitedPeer>,
     /// Until when that applies to new sends.
     names_awaited_until: Nanos,
 }
@@ -115,7 +126,14 @@ impl OpenSends {
         if now >= std::mem::replace(&mut self.names_awaited_until, Nanos::MAX) {
             self.awaited_names.clear();
         }
-        (self.awaited_names).extend(peers.map(|peer| (peer.name.clone(), Some(peer.address))));
+        (self.awaited_names.values_mut()).for_each(|peer| peer.is_dialled = false);
+        for peer in peers {
+            let awaited = AwaitedPeer {
+                address: peer.address,
+                is_dialled: false,
+            };
+            self.awaited_names.insert(peer.name.clone(), awaited);
+        }
     }
 
     pub(super) fn record_reattachment(&mut self, now: Nanos) {
@@ -128,10 +146,7 @@ impl OpenSends {
 
     /// Returns the dial for a send that waits for the peer with `name`, once.
     pub(super) fn take_dial(&mut self, name: &str) -> Option<Command> {
-        self.awaited_names
-            .get_mut(name)?
-            .take()
-            .map(Command::Connect)
+        self.awaited_names.get_mut(name)?.take_dial()
     }
 
     /// Reports that the engine knows a peer with `name`.
@@ -332,12 +347,10 @@ impl OpenSends {
             let (operation, is_fail_fast, payload) = (**unsent).clone();
             if !is_fail_fast
                 && let Target::Name(name) = target
-                && let Some(address) = awaited_names.get_mut(&**name)
+                && let Some(peer) = awaited_names.get_mut(&**name)
             {
-                return Some((
-                    Command::Connect(address.take_if(|_| !is_draining)?),
-                    Bytes::new(),
-                ));
+                let dial = (!is_draining).then(|| peer.take_dial())??;
+                return Some((dial, Bytes::new()));
             }
             send.state = match is_draining {
                 true => SendState::Released(unsent.clone()),
@@ -368,6 +381,19 @@ mod tests {
             state: SendState::Submitted,
         };
         sends.insert(target, charge, send)
+    }
+
+    #[test]
+    fn each_engine_dials_an_awaited_name_once() {
+        let (mut sends, mut peer) = (OpenSends::new(&Limits::default()), PeerIdentity::default());
+        peer.name = "peer".into();
+        // The second engine ends before it has reached the peer.
+        for known_peer in [Some(&peer), None] {
+            sends.await_names(0, known_peer.into_iter());
+            sends.record_reattachment(0);
+            assert!(sends.take_dial("peer").is_some());
+            assert!(sends.take_dial("peer").is_none());
+        }
     }
 
     #[test]
