@@ -10,6 +10,7 @@ use tframe::{
     SendError, SendOptions,
 };
 use tframe_daemon::Daemon;
+use tframe_tls::{Issuer, KeyType};
 
 const ADDRESS: &str = "127.0.0.1:0";
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -225,6 +226,36 @@ fn bind_of_a_port_in_use_fails_at_the_embedded_timeout() {
     Poller::bind(listener.local_addr().unwrap(), &host.create_config()).unwrap_err();
     // It takes 1 s.
     assert!(start.elapsed() < TIMEOUT / 2, "{:?}", start.elapsed());
+}
+
+#[test]
+fn reloads_and_their_errors_reach_the_daemon_without_a_poll() {
+    let (host, directory) = (Host::start(), tempfile::tempdir().unwrap());
+    let write_files = || {
+        let issuer = Issuer::new(KeyType::P256);
+        issuer.write_files("urn:client", directory.path()).unwrap()
+    };
+    let tls = write_files();
+    let config = Config {
+        tls: Some(tls.clone()),
+        ..host.create_config()
+    };
+    let _pollers = Poller::bind(ADDRESS, &config).unwrap();
+    let wait_for_state = |reload_count, has_error| {
+        wait_until("reload", || {
+            let clients = tframe::DaemonStatus::fetch(&host.socket_path)
+                .unwrap()
+                .clients;
+            let mut states = clients.iter().flat_map(|client| &client.endpoint.tls);
+            states.any(|tls| {
+                tls.reload_count >= reload_count && tls.reload_error.is_some() == has_error
+            })
+        })
+    };
+    std::fs::write(&tls.private_key, "invalid").unwrap();
+    wait_for_state(0, true);
+    write_files();
+    wait_for_state(1, false);
 }
 
 #[test]

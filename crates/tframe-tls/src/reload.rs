@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -26,6 +26,7 @@ struct ReloadState {
     /// The last contents that were read or submitted.
     candidate: Option<Arc<PemSources>>,
     error: Option<String>,
+    submitted_error: Option<String>,
     has_refused_sources: bool,
     has_reported_expiry: bool,
 }
@@ -64,12 +65,18 @@ impl Reloader {
         self.state.lock().candidate = Some(sources.into());
     }
 
+    /// Gives the next [`poll`](Self::poll) the [`get_error`](Self::get_error) of the process that submits.
+    pub fn submit_error(&self, error: Option<String>) {
+        self.state.lock().submitted_error = error;
+    }
+
     /// Adopts valid new credentials, and marks the connections that must be replaced. It reads the
     /// same text in two calls first, because a partly written file of roots can be valid.
     pub fn poll(&self) {
         let error = self.reload().err().map(|error| error.to_string());
         let is_expired = self.authenticator.check_own_expiry();
         let mut state = self.state.lock();
+        let error = error.or_else(|| state.submitted_error.clone());
         let previous_error = std::mem::replace(&mut state.error, error.clone());
         let was_expired = std::mem::replace(&mut state.has_reported_expiry, is_expired);
         drop(state);
@@ -116,11 +123,13 @@ impl Reloader {
     }
 }
 
+type Observer = Box<dyn FnMut(&Reloader) + Send>;
+
 /// Polls a [`Reloader`] on a thread, which ends when this is dropped.
 #[derive(Debug)]
 pub struct Watcher {
     reloader: Arc<Reloader>,
-    _stop_sender: mpsc::Sender<()>,
+    observer_sender: mpsc::Sender<Observer>,
 }
 
 impl Watcher {
@@ -130,14 +139,30 @@ impl Watcher {
         let (shared, span) = (reloader.clone(), tracing::Span::current());
         let builder = std::thread::Builder::new().name("tframe-tls".into());
         builder.spawn(move || {
-            while receiver.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                span.in_scope(|| shared.poll());
+            let mut observer: Observer = Box::new(|_| {});
+            let mut poll_time = Instant::now() + POLL_INTERVAL;
+            loop {
+                match receiver.recv_timeout(poll_time.saturating_duration_since(Instant::now())) {
+                    Ok(new_observer) => observer = new_observer,
+                    Err(RecvTimeoutError::Disconnected) => return,
+                    Err(RecvTimeoutError::Timeout) => {
+                        span.in_scope(|| shared.poll());
+                        observer(&shared);
+                        poll_time = Instant::now() + POLL_INTERVAL;
+                    }
+                }
             }
         })?;
         Ok(Self {
             reloader,
-            _stop_sender: sender,
+            observer_sender: sender,
         })
+    }
+
+    /// Makes the thread call `observer` after each poll, in place of the previous one.
+    pub fn set_observer(&self, observer: impl FnMut(&Reloader) + Send + 'static) {
+        // This fails only after a panic of the thread.
+        _ = self.observer_sender.send(Box::new(observer));
     }
 
     /// Returns what the thread polls.

@@ -66,6 +66,8 @@ pub(super) enum ClientMessage {
     Ping,
     /// A part of the client's credentials, after its request or after a reload.
     Credentials(Vec<u8>),
+    /// Why the client's latest credentials are not in use, if they are not.
+    ReloadError(Option<String>),
 }
 
 fn open_socket() -> io::Result<OwnedFd> {

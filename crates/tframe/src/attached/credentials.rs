@@ -1,19 +1,25 @@
 //! Passing a client's credentials to the daemon. They travel as text, because the daemon must not open
 //! a file with its own privileges for a client.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Weak;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tframe_tls::{PemSource, PemSources, TlsAuthenticator, TlsConfig};
+use tframe_proto::Nanos;
+use tframe_tls::{PemSource, PemSources, Reloader, TlsAuthenticator, TlsConfig};
 
 use super::control::{ClientMessage, ControlSocket, MAX_MESSAGE_BYTES};
+use crate::read_clock;
 
 /// Leaves room for the other fields of a message.
 const MAX_PART_BYTES: usize = MAX_MESSAGE_BYTES - 16;
 /// Three files and the settings.
 const MAX_TOTAL_BYTES: usize = 4 * PemSource::MAX_BYTES;
+/// How long a watcher's thread waits for a full socket, before it continues at its next poll.
+const SEND_TIMEOUT_NS: Nanos = 100_000_000;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct CredentialRecord {
@@ -82,6 +88,59 @@ pub(super) fn encode_credentials(
     Ok(parts
         .map(|part| ClientMessage::Credentials(part.into()))
         .collect())
+}
+
+/// Passes each reload on. It runs on the watcher's thread, because the application may not poll for long.
+pub(super) struct ReloadForwarder {
+    control: Weak<ControlSocket>,
+    /// The reload count and the error that the daemon has after `unsent`.
+    reload_count: u64,
+    error: Option<String>,
+    unsent: VecDeque<ClientMessage>,
+}
+
+impl ReloadForwarder {
+    /// The daemon at `control` has the credentials of `reload_count`.
+    pub(super) fn new(control: Weak<ControlSocket>, reload_count: u64) -> Self {
+        Self {
+            control,
+            reload_count,
+            error: None,
+            unsent: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn forward_changes(&mut self, reloader: &Reloader) {
+        let Some(control) = self.control.upgrade() else {
+            return;
+        };
+        if self.unsent.is_empty() {
+            self.queue_changes(reloader);
+        }
+        // The application's thread notices a closed connection.
+        let deadline = read_clock() + SEND_TIMEOUT_NS;
+        let send = |message: &mut ClientMessage| control.send_until(deadline, message, &[]).is_ok();
+        while self.unsent.pop_front_if(send).is_some() {}
+    }
+
+    fn queue_changes(&mut self, reloader: &Reloader) {
+        let authenticator = reloader.get_authenticator();
+        let reload_count = authenticator.get_reload_count();
+        if reload_count != self.reload_count
+            && let Ok(messages) = encode_credentials(authenticator)
+        {
+            self.unsent.extend(messages);
+            self.reload_count = reload_count;
+        }
+        let mut error = reloader.get_error();
+        if let Some(text) = &mut error {
+            text.truncate(text.floor_char_boundary(MAX_PART_BYTES));
+        }
+        if error != self.error {
+            (self.unsent).push_back(ClientMessage::ReloadError(error.clone()));
+            self.error = error;
+        }
+    }
 }
 
 /// Joins the parts of [`encode_credentials`].
