@@ -44,6 +44,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Promises on recovery, addresses and names that were narrowed](promise-limits-identity.md)
 - [Sealed records and segments](sealed-records.md)
 - [Credentials and the TLS exchange](tls-exchange.md)
+- [Renewing a certificate on an established connection](certificate-renewal.md)
 - [Review of mutual TLS](security-review.md)
 
 ## Connections
@@ -52,6 +53,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [When to redial, from which port, and when to fall back](dial-policy.md)
 - [Letting any port carry a flow](dial-ports.md)
 - [Cold starts: slow networks and firewall entries](cold-start.md)
+- [Storms of TLS handshakes](handshake-storms.md)
 - [Telling a slow peer from a broken connection](silent-connections.md)
 - [Slow peers and input backlogs](slow-peers.md)
 - [A reconnect every 15 ms on a lossy link](reconnect-storms.md)

@@ -25,7 +25,7 @@ pub trait Authenticator: fmt::Debug + Send + Sync {
         is_initiator: bool,
     ) -> Result<Box<dyn KeyExchange>, AuthenticationError>;
 
-    /// Returns whether any [`PeerCredential::is_stale`] is true.
+    /// Returns whether any [`PeerCredential`] is stale, or has the parts of a renewal.
     fn has_stale_credentials(&self) -> bool;
 }
 
@@ -59,6 +59,13 @@ pub trait PeerCredential: Send + Sync {
 
     /// Returns whether the connection must be replaced, as after an expiry or the removal of a root.
     fn is_stale(&self) -> bool;
+
+    /// Returns the frames that present this side's new credentials on the connection, once. Each fits the
+    /// smallest segment.
+    fn take_renewal_parts(&self) -> Vec<Box<[u8]>>;
+
+    /// Handles a frame of the peer's `take_renewal_parts`. They arrive in any order.
+    fn handle_renewal_part(&self, part: &[u8]);
 }
 
 /// A [`PeerCredential`] that compares and prints as its principal.

@@ -4,8 +4,10 @@
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use tframe_proto::{AuthenticationError, Authenticator, KeyExchange, PathSecrets, PeerCredential};
 
@@ -16,6 +18,12 @@ use crate::exchange::Exchange;
 use crate::pem::{CredentialError, PemSources};
 use crate::policy::{Mode, Policy, PolicyError};
 use crate::principal::Principal;
+use crate::renewal::{
+    Binding, RenewalAssembler, get_certified_key, sign_renewal, split_renewal, verify_renewal,
+};
+
+/// Further renewals wait for the next review, so that their signatures do not delay the removal of a root.
+const MAX_SIGNING_TIME: Duration = Duration::from_millis(400);
 
 /// What every connection of an endpoint refers to.
 #[derive(Debug)]
@@ -133,21 +141,27 @@ impl TlsAuthenticator {
         is_expired
     }
 
-    /// Marks the connections that the engines must replace. After a reload it verifies every peer's
-    /// chain, so it must not run on an engine's thread.
+    /// Marks the connections that the engines must replace, and signs renewals for the others. After a reload
+    /// it verifies every peer's chain, so it must not run on an engine's thread.
     pub fn review_peers(&self) {
         let peers = Vec::from_iter(self.shared.peers.lock().iter().filter_map(Weak::upgrade));
         let (credentials, reload_count) = self.get_credentials();
-        let mut has_stale_peers = false;
-        for peer in peers {
+        for peer in &peers {
             if peer.is_stale() || !peer.review(&credentials, reload_count) {
                 peer.is_stale.store(true, Ordering::Relaxed);
                 self.has_stale_peers.store(true, Ordering::Release);
-                has_stale_peers = true;
             }
         }
-        self.has_stale_peers
-            .store(has_stale_peers, Ordering::Release);
+        let deadline = Instant::now() + MAX_SIGNING_TIME;
+        for peer in peers.iter().filter(|peer| !peer.is_stale()) {
+            if peer.prepare_renewal(&credentials) && Instant::now() >= deadline {
+                break;
+            }
+        }
+        let needs_engine = |peer: &Arc<ConnectedPeer>| {
+            peer.is_stale() || !peer.own_renewal.lock().parts.is_empty()
+        };
+        (self.has_stale_peers).store(peers.iter().any(needs_engine), Ordering::Release);
     }
 }
 
@@ -165,16 +179,11 @@ impl Authenticator for TlsAuthenticator {
         is_initiator: bool,
     ) -> Result<Box<dyn KeyExchange>, AuthenticationError> {
         let (credentials, reload_count) = self.get_credentials();
-        let own_valid_until = credentials.get_valid_until().as_secs();
-        let lifetime_s = own_valid_until.saturating_sub(credentials.read_clock().as_secs());
         Ok(Box::new(PeerExchange {
             exchange: Exchange::new(&credentials, is_initiator)?,
             shared: self.shared.clone(),
             reload_count,
-            renewal: Renewal {
-                own_valid_until,
-                due_at: own_valid_until - fastrand::u64(lifetime_s / 20..=lifetime_s / 10),
-            },
+            own_key: get_certified_key(&credentials),
         }))
     }
 
@@ -183,19 +192,11 @@ impl Authenticator for TlsAuthenticator {
     }
 }
 
-/// When a connection makes way for one with this endpoint's next certificate. Otherwise all peers
-/// would reconnect in the second in which the old one expires. Times are seconds since 1970.
-#[derive(Clone, Copy)]
-struct Renewal {
-    own_valid_until: u64,
-    due_at: u64,
-}
-
 struct PeerExchange {
     exchange: Exchange,
     shared: Arc<Shared>,
     reload_count: u64,
-    renewal: Renewal,
+    own_key: Arc<CertifiedKey>,
 }
 
 impl KeyExchange for PeerExchange {
@@ -210,7 +211,13 @@ impl KeyExchange for PeerExchange {
             principal: certificate.get_principal().clone(),
             shared: self.shared.clone(),
             verification: Mutex::new((certificate, self.reload_count)),
-            renewal: self.renewal,
+            binding: self.exchange.export_binding()?,
+            own_renewal: Mutex::new(OwnRenewal {
+                key: self.own_key.clone(),
+                serial: 0,
+                parts: Vec::new(),
+            }),
+            assembler: Mutex::default(),
             is_stale: false.into(),
         });
         let mut peers = self.shared.peers.lock();
@@ -238,26 +245,57 @@ struct ConnectedPeer {
     shared: Arc<Shared>,
     /// Its chain, and the reload count of the roots that have last accepted it.
     verification: Mutex<(PeerCertificate, u64)>,
-    renewal: Renewal,
+    binding: Binding,
+    own_renewal: Mutex<OwnRenewal>,
+    assembler: Mutex<RenewalAssembler>,
     is_stale: AtomicBool,
 }
 
+/// The chain that this endpoint has last presented on a connection.
+struct OwnRenewal {
+    key: Arc<CertifiedKey>,
+    serial: u32,
+    /// The parts that no engine has taken yet.
+    parts: Vec<Box<[u8]>>,
+}
+
 impl ConnectedPeer {
-    /// Returns whether the connection may continue.
+    /// Returns whether the connection may continue. The peer's renewal is verified only when its previous chain
+    /// fails, so its roots may arrive later, and a peer cannot cause further verifications.
     fn review(&self, credentials: &Credentials, reload_count: u64) -> bool {
         let (mut verification, now) = (self.verification.lock(), credentials.read_clock());
-        if verification.1 != reload_count || now > verification.0.get_valid_until() {
-            match credentials.verify_peer(&verification.0) {
-                Ok(certificate) => *verification = (certificate, reload_count),
-                Err(error) => {
-                    let (principal, cause) = (self.principal.as_str(), error.to_string());
-                    tracing::info!(target: "tframe", principal, cause, "a peer must authenticate again");
-                    return false;
-                }
+        if verification.1 == reload_count && now <= verification.0.get_valid_until() {
+            return true;
+        }
+        let result = credentials.verify_peer(&verification.0).or_else(|error| {
+            let renewal = self.assembler.lock().renewal.take().ok_or(error)?;
+            verify_renewal(credentials, &self.binding, &verification.0, &renewal)
+        });
+        match result {
+            Ok(certificate) => *verification = (certificate, reload_count),
+            Err(error) => {
+                let (principal, cause) = (self.principal.as_str(), error.to_string());
+                tracing::info!(target: "tframe", principal, cause, "a peer must authenticate again");
+                return false;
             }
         }
-        credentials.get_valid_until().as_secs() <= self.renewal.own_valid_until
-            || now.as_secs() < self.renewal.due_at
+        true
+    }
+
+    /// Returns whether it has signed a renewal, because the peer lacks the chain of `credentials`.
+    fn prepare_renewal(&self, credentials: &Credentials) -> bool {
+        let key = get_certified_key(credentials);
+        if self.own_renewal.lock().key.cert == key.cert {
+            return false;
+        }
+        // An engine takes the lock too, so it is not held during the signature.
+        let is_initiator = !self.verification.lock().0.is_initiator;
+        if let Some(bytes) = sign_renewal(&key, &self.binding, is_initiator) {
+            let mut own = self.own_renewal.lock();
+            own.serial += 1;
+            (own.key, own.parts) = (key, split_renewal(own.serial, &bytes));
+        }
+        true
     }
 }
 
@@ -281,5 +319,13 @@ impl PeerCredential for ConnectedPeer {
 
     fn is_stale(&self) -> bool {
         self.is_stale.load(Ordering::Relaxed)
+    }
+
+    fn take_renewal_parts(&self) -> Vec<Box<[u8]>> {
+        std::mem::take(&mut self.own_renewal.lock().parts)
+    }
+
+    fn handle_renewal_part(&self, part: &[u8]) {
+        self.assembler.lock().add_part(part);
     }
 }

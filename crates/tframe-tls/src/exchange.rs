@@ -8,6 +8,7 @@ use tframe_proto::{CipherSuite, PathSecrets};
 
 use crate::certificate::{CertificateError, PeerCertificate};
 use crate::credentials::{ALPN_PROTOCOL, Credentials};
+use crate::renewal::{BINDING_LABEL, Binding};
 
 /// Why an exchange has failed.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -127,6 +128,11 @@ impl Exchange {
                 .export_keying_material(bytes, label, Some(context))?;
             Ok(())
         })
+    }
+
+    /// Returns the value that a renewal on this connection signs. The peer must be authenticated.
+    pub(crate) fn export_binding(&self) -> Result<Binding, ExchangeError> {
+        Ok((self.connection).export_keying_material([0; _], BINDING_LABEL, None)?)
     }
 
     /// Returns the bytes to send to the peer, which may be none.

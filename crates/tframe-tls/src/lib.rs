@@ -4,7 +4,7 @@
 //! 1. [`TlsConfig::read_sources`] reads an endpoint's files, and [`TlsAuthenticator::new`] checks them.
 //! 2. An engine runs an [`Exchange`], which does no I/O, on each connection. Its secrets seal the path.
 //! 3. [`Policy`] says whether the peer's [`Principal`] may have the name in its hello.
-//! 4. A [`Watcher`] reloads the files, and marks the paths whose peers are no longer trusted.
+//! 4. A [`Watcher`] reloads the files, signs a new certificate for each path, and marks the paths whose peers are no longer trusted.
 //!
 //! Applications use `tframe::Config::tls`, not this crate. See `docs/security.md`.
 #![forbid(unsafe_code)]
@@ -23,6 +23,7 @@ mod pem;
 mod policy;
 mod principal;
 mod reload;
+mod renewal;
 mod roots;
 mod trust;
 

@@ -541,8 +541,7 @@ fn a_new_leaf_and_a_new_root_fail_no_message() {
             fleet.reload(index, sources);
             assert_eq!(fleet.network.send_to_host(pair[0], 2), Ok(()));
         }
-        // Only the removal of the old root ends the first path.
-        assert_eq!(fleet.count_paths(pair[1]), 1 + step / 2);
+        assert_eq!(fleet.count_paths(pair[1]), 1);
     }
 }
 
@@ -575,21 +574,43 @@ fn an_expiry_ends_a_path_until_the_certificate_is_replaced() {
     let mut fleet = Fleet::new();
     let [client, server] = fleet.start_pair();
     fleet.reload(server, issue(&fleet.issuer, INDEX, 2 * LIFETIME_S));
-    // The server's renewal replaces the path before all its peers would, at its first certificate's expiry.
-    for (elapsed_s, expected_count) in [
-        (LIFETIME_S * 89 / 100, 1),
-        (LIFETIME_S * 95 / 100, 2),
-        (LIFETIME_S, 2),
-    ] {
+    for elapsed_s in [LIFETIME_S * 89 / 100, LIFETIME_S * 95 / 100, LIFETIME_S] {
         fleet.set_elapsed_time(elapsed_s);
         assert_eq!(fleet.network.send_to_host(client, 2), Ok(()));
-        assert_eq!(fleet.count_paths(server), expected_count);
+        assert_eq!(fleet.count_paths(server), 1);
     }
     fleet.set_elapsed_time(LIFETIME_S + 1);
     fleet.assert_refused(client, 2, server, "expired");
     fleet.reload(client, issue(&fleet.issuer, SEARCH, 2 * LIFETIME_S));
     fleet.network.run_for(SECOND);
     assert_eq!(fleet.network.send_to_host(client, 2), Ok(()));
+}
+
+#[test]
+fn renewed_certificates_keep_a_path_that_no_dial_could_replace() {
+    let mut fleet = Fleet::new();
+    let pair = fleet.start_pair();
+    fleet.network.is_table_full = true;
+    for round in 1..=3 {
+        for (index, principal) in pair.into_iter().zip([SEARCH, INDEX]) {
+            fleet.reload(
+                index,
+                issue(&fleet.issuer, principal, (round + 1) * LIFETIME_S),
+            );
+        }
+        fleet.set_elapsed_time(round * LIFETIME_S + 1);
+        assert_eq!(fleet.network.send_to_host(pair[0], 2), Ok(()));
+        let destination = Destination::Name(SEARCH);
+        assert_eq!(
+            fleet.network.send_message(pair[1], destination, SECOND),
+            Ok(())
+        );
+    }
+    // The last renewal expires like any certificate.
+    fleet.network.is_table_full = false;
+    fleet.reload(pair[1], issue(&fleet.issuer, INDEX, 5 * LIFETIME_S));
+    fleet.set_elapsed_time(4 * LIFETIME_S + 1);
+    fleet.assert_refused(pair[0], 2, pair[1], "expired");
 }
 
 #[test]

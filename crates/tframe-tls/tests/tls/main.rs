@@ -4,5 +4,6 @@ mod credentials;
 mod exchange;
 mod policy;
 mod reload;
+mod renewal;
 mod roots;
 mod support;

@@ -1,11 +1,12 @@
-//! Reporting failed authentications, and replacing the paths whose credentials are stale.
+//! Reporting failed authentications, sending renewals, and replacing the paths whose credentials are stale.
 
 use std::net::SocketAddr;
 
 use crate::Nanos;
-use crate::authentication::AuthenticationError;
+use crate::authentication::{AuthenticatedPeer, AuthenticationError};
 use crate::engine::Engine;
 use crate::timeouts::CREDENTIAL_CHECK_NS;
+use crate::wire::frame::Frame;
 
 /// Later failures are logged only when their count is a power of two.
 const MAX_LOGGED_FAILURES: u64 = 16;
@@ -35,17 +36,27 @@ impl Engine {
         self.control.last_authentication_failure = Some(format!("{remote}: {cause}"));
     }
 
-    /// Replaces each path whose credential is stale. Its session continues if a new handshake succeeds.
+    /// Replaces each path whose credential is stale. Its session continues if a new handshake succeeds. The other
+    /// paths carry the renewals of this side's certificate.
     #[cold]
     pub(crate) fn replace_stale_paths(&mut self, now: Nanos) {
         self.control.credential_check_at = now + CREDENTIAL_CHECK_NS;
         if !(self.config.authenticator.as_ref()).is_some_and(|own| own.has_stale_credentials()) {
             return;
         }
-        let stale_subflows = (self.data.subflows.iter())
-            .filter(|subflow| (subflow.credential.as_ref()).is_some_and(|peer| peer.0.is_stale()));
-        for index in Vec::from_iter(stale_subflows.map(|subflow| subflow.id.index)) {
-            self.replace_path(now, index);
+        let credentials = (self.data.subflows.iter())
+            .filter_map(|subflow| Some((subflow.id, subflow.credential.clone()?)));
+        for (id, AuthenticatedPeer(peer)) in Vec::from_iter(credentials) {
+            if peer.is_stale() {
+                self.replace_path(now, id.index);
+            }
+            for part in peer.take_renewal_parts() {
+                if let Some(subflow) = self.data.subflows.activate(id)
+                    && let Some(path) = subflow.session.get_path_mut()
+                {
+                    path.push_handshake_frame(Frame::Tls(part), 0);
+                }
+            }
         }
     }
 }

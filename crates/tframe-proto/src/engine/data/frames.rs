@@ -674,6 +674,10 @@ impl Engine {
                 self.move_lossy_flow(now, id);
                 return Ok(());
             }
+            Some(Frame::Tls(part)) => {
+                let peer = subflow.credential.as_ref().ok_or(PathLoss::ProtocolError)?;
+                peer.0.handle_renewal_part(&part);
+            }
             Some(Frame::Goodbye) => return Err(PathLoss::Goodbye),
             Some(Frame::Reject(rejection)) => return Err(PathLoss::Rejected(rejection)),
             _ => {

@@ -99,4 +99,10 @@ impl PeerCredential for FakeCredential {
     fn is_stale(&self) -> bool {
         false
     }
+
+    fn take_renewal_parts(&self) -> Vec<Box<[u8]>> {
+        Vec::new()
+    }
+
+    fn handle_renewal_part(&self, _part: &[u8]) {}
 }
