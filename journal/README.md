@@ -29,6 +29,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 ## Delivery and calls
 
 - [Replies are confirmed when the caller's host holds them](replies-confirmed-on-arrival.md)
+- [The server knows which call is awaited](awaited-calls.md)
 - [Cancelling the requests of a dead caller](dead-callers.md)
 - [One ordering rule for cancellations](cancellation-order.md)
 - [Deadlines and overload](overload.md)
