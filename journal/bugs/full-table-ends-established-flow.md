@@ -3,6 +3,7 @@
 - **Found by** a model-run fault test, on real processes.
 - **Symptom.** 10 s after the firewall stops admitting entries, the side that accepted a flow fails every send to its peer's address as `unreachable`, with delivery `no`. The flow stays up, and carries the other direction, replies and sends by name.
 - **Cause.** That side's proof of the peer's address lasts 10 s. Only a probe SYN or a dial renews it, and each needs a new entry.
+- **Another trigger.** A `tcp_only` endpoint at its descriptor limit cannot dial either, so within 10 s its calls to a connected peer fail in the same way (found by a model-run test of the limits). A reserved descriptor could repair that case; the proof below does not cover it.
 
 ## The attempts
 

@@ -134,12 +134,14 @@ impl Protection {
     /// Checks that an authenticated responder is allowed, and may answer at the dialled `address`. This
     /// precedes the hellos: one discloses a name, and an endpoint whose dial was redirected to itself gets none.
     pub fn check_responder(&mut self, address: IpAddr) -> Result<(), DialFailure> {
-        let responder = self.peer.as_ref().filter(|_| self.is_initiator);
-        responder
-            .map_or(Ok(()), |AuthenticatedPeer(peer)| {
-                peer.check_name(None).and(peer.check_address(address))
-            })
-            .map_err(|error| self.record_error(error))
+        let Some(AuthenticatedPeer(peer)) = self.peer.clone().filter(|_| self.is_initiator) else {
+            return Ok(());
+        };
+        (peer.check_name(None)).map_err(|error| self.record_error(error))?;
+        peer.check_address(address).map_err(|error| {
+            self.record_error(error);
+            DialFailure::UnexpectedPrincipal
+        })
     }
 
     /// Sets the `sender` of the peer's `hello`, and checks that it owns the name.

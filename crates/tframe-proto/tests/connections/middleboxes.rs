@@ -8,7 +8,6 @@ use crate::network::{MICROSECOND, MILLISECOND, SECOND, get_address};
 const RTT_NS: u64 = 100 * MICROSECOND;
 
 #[test]
-#[should_panic(expected = "advertised_address = Some")]
 fn first_messages_pass_a_round_robin_proxy() {
     for advertised_address in [None, Some(get_address(PROXY_HOST))] {
         let mut network = FramedNetwork::new(RTT_NS);

@@ -301,6 +301,36 @@ fn policy_limits_principals_and_addresses_but_not_the_endpoint_itself() {
     assert_eq!(fleet.list_senders(judge), [Some(INDEX), Some(SEARCH)]);
 }
 
+#[test]
+fn expected_principals_fail_no_send_by_name_during_a_reconnect() {
+    for reconnecting_index in 0..2 {
+        let mut fleet = Fleet::new();
+        let mut config = create_config(Mode::Required);
+        let expected_principals = [INDEX.parse().unwrap()].into();
+        (config.expected_principals).insert("192.0.2.0/24".parse().unwrap(), expected_principals);
+        let server = fleet.start_as(INDEX, 1, INDEX, config);
+        let client = fleet.start(SEARCH, 2, Some(Mode::Required));
+        let network = &mut fleet.network;
+        assert_eq!(network.send_to_host(client, 1), Ok(()));
+        // The longer pause outlasts the time in which a client is expected to redial.
+        for pause_ns in [0, 100 * MILLISECOND, 3 * SECOND] {
+            network.run_for(SECOND);
+            let now = network.now;
+            (network.processes[reconnecting_index].engine).reconnect_all(now);
+            let tag = network.start_send(server, Destination::Name(SEARCH), 10 * SECOND);
+            network.processes[client].is_running = false;
+            network.run_for(pause_ns);
+            network.processes[client].is_running = true;
+            assert_eq!(
+                network.wait_for_outcome(server, tag.unwrap()),
+                Ok(()),
+                "reconnecting_index = {reconnecting_index}, pause_ns = {pause_ns}"
+            );
+        }
+        assert_eq!(network.send_to_host(server, 2), REFUSED);
+    }
+}
+
 /// Returns whether `bytes` starts with a sealed record of a stream.
 fn is_sealed_record(bytes: &[u8]) -> bool {
     matches!(*bytes, [high, low, 0x80, a, b, ..] if [high, low] == [!a, !b])
@@ -353,6 +383,32 @@ fn an_authenticated_successor_stops_its_predecessor() {
     });
     assert_eq!(fleet.network.send_to_host(successor, 2), Ok(()));
     assert!(fleet.network.is_superseded(predecessor));
+}
+
+#[test]
+#[should_panic(expected = "journal/bugs/any-principal-stops-named-endpoint.md")]
+fn report_of_a_successor_that_the_endpoint_would_not_accept_stops_nobody() {
+    let (mut fleet, other_issuer) = (Fleet::new(), Issuer::new(KeyType::Ed25519));
+    let owner = fleet.start(SEARCH, 1, Some(Mode::Required));
+    // The peer also trusts a root of its own, which `owner` does not.
+    let [peer_sources, impostor_sources] =
+        [(&fleet.issuer, INDEX), (&other_issuer, SEARCH)].map(|(issuer, principal)| {
+            let sources = issue(issuer, principal, LIFETIME_S);
+            let sources = trust(sources, &[&fleet.issuer, &other_issuer]);
+            Some((create_config(Mode::Required), sources))
+        });
+    fleet.start_with((INDEX, 2), peer_sources, |_| {});
+    assert_eq!(fleet.network.send_to_host(owner, 2), Ok(()));
+    let impostor = fleet.start_with((SEARCH, 3), impostor_sources, |config| {
+        config.fencing_token = Some(1)
+    });
+    assert!(!fleet.network.is_superseded(owner));
+    assert_eq!(fleet.network.send_to_host(impostor, 2), Ok(()));
+    fleet.network.run_for(SECOND);
+    assert!(
+        !fleet.network.is_superseded(owner),
+        "see journal/bugs/any-principal-stops-named-endpoint.md"
+    );
 }
 
 #[test]

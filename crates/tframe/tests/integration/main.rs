@@ -1,5 +1,6 @@
 //! Tests of the library through its public interface.
 
+mod backlogs;
 mod config;
 mod direct;
 #[cfg(feature = "dpdk")]
@@ -9,6 +10,7 @@ mod isolation;
 mod metrics;
 mod network;
 mod poller;
+mod replica_outages;
 mod replicas;
 mod rpc;
 mod shutdown;

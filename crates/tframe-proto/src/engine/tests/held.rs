@@ -257,6 +257,34 @@ fn requeued_message_names_the_sender_of_its_session() {
 }
 
 #[test]
+#[should_panic(expected = "journal/bugs/requeued-message-loses-its-position.md")]
+fn requeued_message_precedes_the_later_ones_of_its_sender() {
+    let mut pair = Pair::new();
+    pair.engines[1].set_delivery_paused(true);
+    (0..3).for_each(|tag| pair.send_to(1, tag, 100));
+    pair.run(10 * MILLISECOND);
+    pair.engines[1].set_delivery_paused(false);
+    let Some(Event::Message(oldest)) = pair.engines[1].poll_event_deferred(pair.now) else {
+        panic!("no message is queued");
+    };
+    pair.engines[1].set_delivery_paused(true);
+    pair.engines[1].requeue(pair.now, oldest);
+    pair.run(10 * MILLISECOND);
+    pair.engines[1].set_delivery_paused(false);
+    pair.run(10 * MILLISECOND);
+    let payloads = pair.list_payloads(1);
+    let indices = [0, 1, 2].map(|tag| {
+        let expected = create_payload(tag, 100);
+        payloads.iter().position(|data| *data == expected).unwrap()
+    });
+    assert_eq!(
+        indices,
+        [0, 1, 2],
+        "see journal/bugs/requeued-message-loses-its-position.md"
+    );
+}
+
+#[test]
 fn repeated_reply_passes_unread_requests() {
     let mut pair = create_small_pair();
     pair.send_to(0, 0, 10);
