@@ -80,4 +80,8 @@ impl super::ReceiveBudget {
     pub fn count_shared_ranges(&self) -> usize {
         self.ranges.load(Relaxed)
     }
+
+    pub fn exhaust_shared_ranges(&self) {
+        self.ranges.fetch_add(SHARED_RANGES, Relaxed);
+    }
 }

@@ -1,4 +1,5 @@
-use super::{Packets, Pair};
+use super::deadlines::{create_connected_pair, start_call};
+use super::{Packets, Pair, get_address};
 use crate::wire::frame::Frame;
 use crate::{MILLISECOND, SECOND};
 
@@ -68,4 +69,29 @@ fn forgotten_subflow_frees_the_records_of_its_unsent_messages() {
     pair.run(3 * SECOND);
     assert_eq!(pair.list_confirmed_tags().len(), 101);
     assert_eq!(pair.engines[0].data.records.count_used_records(), 0);
+}
+
+/// See `journal/bugs/unreported-gaps-block-session.md`.
+#[test]
+fn failures_above_open_calls_block_no_message_without_shared_ranges() {
+    const GAP_COUNT: u64 = 900;
+    const CANCELLED_TAG: u64 = u64::MAX;
+    for open_call_count in [1, 5000] {
+        let mut pair = create_connected_pair([4096; 2]);
+        (pair.engines[1].delivery.receive_budget).exhaust_shared_ranges();
+        (0..open_call_count).for_each(|_| start_call(&mut pair, 10, 3600 * SECOND));
+        pair.run(100 * MILLISECOND);
+        for tag in 0..GAP_COUNT {
+            pair.send_to(1, CANCELLED_TAG, 10);
+            pair.engines[0].cancel(pair.now, get_address(1).into(), CANCELLED_TAG);
+            pair.send_to(1, tag, 10);
+            pair.run(MILLISECOND);
+        }
+        pair.run(SECOND);
+        assert_eq!(
+            pair.list_confirmed_tags().len() as u64,
+            GAP_COUNT,
+            "open_call_count = {open_call_count}"
+        );
+    }
 }
