@@ -166,6 +166,22 @@ impl Succession {
             .filter(|end| now < end + CHALLENGE_RESULT_NS)
     }
 
+    /// Returns whether `evaluate_candidate` tells incarnation `id` that it is superseded, whatever its credentials.
+    pub fn is_superseded(&self, id: u64, is_authenticated: bool) -> bool {
+        self.incumbent.as_ref().is_some_and(|incumbent| {
+            self.order_by_id(id, incumbent) == Some(Ordering::Less)
+                && (!is_authenticated || incumbent.principal.is_some())
+        })
+    }
+
+    /// Returns `None` unless `id` belongs to the process of `incumbent` or to a superseded one.
+    fn order_by_id(&self, id: u64, incumbent: &Incarnation) -> Option<Ordering> {
+        let has_same_process = |other: &u64| order_within_process(id, *other).is_some();
+        order_within_process(id, incumbent.id).or_else(|| {
+            (self.superseded_ids.iter().any(has_same_process)).then_some(Ordering::Less)
+        })
+    }
+
     /// Returns `None` if drift could account for the difference in age.
     ///
     /// Returns `Equal` if the candidate has the incumbent's identifier and not its secret.
@@ -174,11 +190,8 @@ impl Succession {
         candidate: &Incarnation,
         incumbent: &Incarnation,
     ) -> Option<Ordering> {
-        let has_same_process = |id: &u64| order_within_process(candidate.id, *id).is_some();
-        if has_same_process(&incumbent.id) {
-            order_within_process(candidate.id, incumbent.id)
-        } else if self.superseded_ids.iter().any(has_same_process) {
-            Some(Ordering::Less)
+        if let Some(order) = self.order_by_id(candidate.id, incumbent) {
+            Some(order)
         } else if candidate.fencing_token != incumbent.fencing_token {
             Some(candidate.fencing_token.cmp(&incumbent.fencing_token))
         } else if candidate.follows_on_same_host(incumbent) {

@@ -18,6 +18,8 @@ pub enum Phase {
 #[derive(Default)]
 pub struct Drain {
     peer_phase: Phase,
+    /// Whether `Closing` is certain to arrive, because the peer's drain has ended an earlier path.
+    expects_closing: bool,
     has_announced_drained: bool,
     is_peer_drained: bool,
     /// How many of the received messages had a receipt or a refusal before the peer's `Drained`, or
@@ -38,7 +40,9 @@ impl Drain {
 
     #[inline(always)]
     pub fn accepts_submission(&self, is_continuation: bool) -> bool {
-        self.peer_phase == Phase::Open || (self.peer_phase == Phase::Draining && is_continuation)
+        !self.expects_closing
+            && (self.peer_phase == Phase::Open
+                || (self.peer_phase == Phase::Draining && is_continuation))
     }
 
     pub fn add_redirected_messages(&mut self, now: Nanos, message_count: usize) {
@@ -89,5 +93,12 @@ impl Drain {
             && self.redirected.is_none()
             && !has_unresolved_messages
             && !std::mem::replace(&mut self.has_announced_drained, true)
+    }
+}
+
+impl super::Session {
+    /// Makes the next path refuse sends and calls from its start, which precedes the peer's `Closing`.
+    pub fn expect_closing(&mut self) {
+        self.drain.expects_closing = true;
     }
 }

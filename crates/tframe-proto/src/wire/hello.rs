@@ -172,6 +172,8 @@ impl Hello {
     pub const FEATURE_REPLACES_FLOW: u64 = 4;
     /// Only on the wire: `lease_ms` is the last field. Otherwise it is `DEFAULT_LEASE_MS`.
     const FEATURE_LEASE: u64 = 8;
+    /// The responder knows a later incarnation of the initiator's name, and would answer its `Bind` with *superseded*.
+    pub const FEATURE_SUPERSEDED: u64 = 16;
     pub const DEFAULT_LEASE_MS: u64 = 300;
 
     pub fn replaces_flow(&self) -> bool {

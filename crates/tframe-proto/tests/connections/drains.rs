@@ -296,6 +296,60 @@ fn check_drain_with_redialling_peers(get_poll_interval_steps: fn(usize) -> u64) 
     panic!("refused dials hold a drain that has no open message");
 }
 
+/// Returns a draining server and its client, whose path to host 1 has closed. An unanswered call keeps
+/// the client's path to the forwarded address open.
+fn begin_drain_at_two_addresses(network: &mut Network) -> [usize; 2] {
+    const FORWARDED_HOST: u8 = 100;
+    let [server, client] =
+        [("server", 1), ("client", 2)].map(|(name, host)| network.start_process(name, host));
+    network.forwarded_address = Some((get_address(FORWARDED_HOST), server));
+    assert_eq!(network.send_to_host(client, 1), Ok(()));
+    start_call(network, client, FORWARDED_HOST);
+    network.run_for(100 * MILLISECOND);
+    let now = network.now;
+    (network.processes[server].engine).shut_down(now, now + 5 * SECOND);
+    network.run_for(100 * MILLISECOND);
+    for process in &mut network.processes {
+        process.events.clear();
+    }
+    [server, client]
+}
+
+/// See `journal/bugs/drain-accepts-new-calls-at-two-addresses.md`.
+#[test]
+fn open_call_at_one_address_admits_no_redial_at_another() {
+    let mut network = Network::default();
+    let [server, client] = begin_drain_at_two_addresses(&mut network);
+    start_call(&mut network, client, 1);
+    network.run_for(SECOND);
+    assert!(!network.processes[server].engine.is_closed());
+    assert!(
+        network.processes[client].events.is_empty(),
+        "the call must wait for the successor"
+    );
+}
+
+/// See `journal/bugs/drain-accepts-new-calls-at-two-addresses.md`.
+#[test]
+fn path_to_a_peer_that_has_shut_down_takes_no_send_before_its_closing_frame() {
+    let mut network = Network::default();
+    let [server, client, _] = begin_blocked_drain(&mut network);
+    // Only the client can dial, and it binds one round trip before `Closing` arrives.
+    network.silent_address = Some(get_address(2));
+    (network.start_send(server, Destination::Name("client"), SECOND)).unwrap();
+    network.processes[server].events.clear();
+    let end = network.now + 200 * MILLISECOND;
+    while network.now < end {
+        _ = network.start_send(client, get_address(1).into(), 5 * SECOND);
+        network.run_for(MILLISECOND / STEPS_PER_MILLISECOND);
+    }
+    assert!(find_message(&network, client).is_some());
+    assert!(
+        find_message(&network, server).is_none(),
+        "the drain has taken a new message"
+    );
+}
+
 #[test]
 fn handler_of_a_call_delivered_before_a_shared_drain_reaches_a_third_client() {
     check_nested_call_in_shared_drain(10 * MILLISECOND);

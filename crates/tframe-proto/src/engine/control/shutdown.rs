@@ -1,5 +1,7 @@
 //! Draining an endpoint.
 
+use std::net::SocketAddr;
+
 use crate::engine::Engine;
 use crate::event::SubflowId;
 use crate::path::PathLoss;
@@ -118,15 +120,16 @@ impl Engine {
         has_begun
     }
 
-    /// Precedes a new path. If the last one of its session ended with the peer's drain, that peer is still closing,
-    /// and refuses what was submitted since. Otherwise each nested send would add work to its drain.
+    /// Precedes a new path. If an earlier one of its session ended with the peer's drain, that peer is still closing,
+    /// and refuses all that is submitted since. Otherwise each nested send would add work to its drain.
     ///
     /// The sends of a draining endpoint pass, because they are nested too.
     pub(super) fn refuse_sends_to_closing_peer(&mut self, id: SubflowId) {
         if let Some(subflow) = self.data.subflows.find(id)
-            && std::mem::take(&mut subflow.has_peer_shut_down)
+            && subflow.has_peer_shut_down
             && self.control.shutdown_deadline.is_none()
         {
+            subflow.session.expect_closing();
             let failures = subflow.session.fail_messages(
                 FailureReason::Unreachable,
                 &mut self.data.records,
@@ -159,17 +162,17 @@ impl Engine {
         self.group.set_drained(false)
     }
 
-    /// Returns whether the sender of `hello` may connect. A drain admits the peers that it waits for, and
-    /// draining ones, because two drains would otherwise each wait for the other's successor.
-    pub(crate) fn is_admitting(&self, hello: &Hello) -> bool {
+    /// Returns whether the sender of `hello` may connect from `source`. A drain admits the subflows that it waits for, and
+    /// draining peers, because two drains would otherwise each wait for the other's successor.
+    pub(crate) fn is_admitting(&self, hello: &Hello, source: SocketAddr) -> bool {
         self.control.shutdown_deadline.is_none_or(|deadline| {
+            let id = (self.group)
+                .with_registry(|registry| registry.find_initiator_subflow(hello, source));
             let directory = self.group.lock_directory();
+            let is_awaited =
+                (directory.draining_subflows.values().flatten()).any(|&other| Some(other) == id);
             self.polled_at < deadline
-                && (hello.features & Hello::FEATURE_DRAINING != 0
-                    || directory
-                        .draining_peers
-                        .values()
-                        .any(|peers| peers.contains(&hello.incarnation)))
+                && (is_awaited || hello.features & Hello::FEATURE_DRAINING != 0)
         })
     }
 
@@ -222,7 +225,7 @@ impl Engine {
             }
         }
         self.group.set_open_requests(self.has_open_requests(now));
-        let (mut has_sessions, mut has_senders, mut incarnations) = (false, false, Vec::new());
+        let (mut has_sessions, mut has_senders, mut awaited_ids) = (false, false, Vec::new());
         for subflow in self.data.subflows.iter() {
             if subflow.session.get_path().is_some() || subflow.needs_path(now, true) {
                 has_sessions = true;
@@ -232,13 +235,13 @@ impl Engine {
                         Some(_) => !subflow.session.is_peer_drained(),
                         None => subflow.is_interrupted,
                     };
-                incarnations.extend(subflow.identity.as_ref().map(|peer| peer.incarnation));
+                awaited_ids.extend(subflow.identity.is_some().then_some(subflow.id));
             }
         }
         self.group
             .lock_directory()
-            .draining_peers
-            .insert(self.index, incarnations);
+            .draining_subflows
+            .insert(self.index, awaited_ids);
         let drain = &mut self.control.shared_drain;
         drain.has_drained_peers |= !has_senders;
         let is_kept_open = drain.is_kept_open || self.control.admits_nested_sends;

@@ -66,7 +66,7 @@ impl Subflow {
         };
         let has_finished = is_peer_closing && loss == PathLoss::Finished;
         // `Closing` also retires an extra subflow.
-        self.has_peer_shut_down = has_finished && self.extra.is_none();
+        self.has_peer_shut_down |= has_finished && self.extra.is_none();
         self.successor_deadline = (has_finished && !is_dialable).then_some(Nanos::MAX);
         if matches!(loss, PathLoss::Goodbye | PathLoss::Finished) {
             self.abandon_peer();

@@ -36,8 +36,8 @@ pub struct Directory {
     /// Each lossy flow that is left keeps its firewall entry for a while. With 800 hosts, this burst fits the table.
     pub move_limit: RateLimit<16, MOVE_INTERVAL_NS>,
     pub flow_pings: FlowPingTable,
-    /// By engine, the incarnations that its drain waits for.
-    pub draining_peers: FxHashMap<usize, Vec<u64>>,
+    /// By engine, the subflows that its drain waits for.
+    pub draining_subflows: FxHashMap<usize, Vec<SubflowId>>,
     last_stream: u64,
     probes_blocked_until: Nanos,
     /// The only peer that may probe before `probes_blocked_until`.
@@ -60,7 +60,7 @@ impl Directory {
             delays: DelayMonitor::default(),
             move_limit: RateLimit::default(),
             flow_pings: FlowPingTable::default(),
-            draining_peers: FxHashMap::default(),
+            draining_subflows: FxHashMap::default(),
             last_stream: 0,
             probes_blocked_until: 0,
             probing_peer: None,
