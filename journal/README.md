@@ -108,6 +108,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [An `Endpoint` on many threads](endpoint-shards.md)
 - [Why a short process lives 200 ms](process-lifetime.md)
 - [The daemon](daemon.md)
+- [The receipt of an attached endpoint's reply](attached-reply-receipts.md)
 - [gRPC and streams over messages](grpc-streams.md)
 - [ReplicaSet](replica-set.md)
 - [The proxy owns each backend stream](proxy-backend-streams.md)

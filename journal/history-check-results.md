@@ -102,8 +102,8 @@ A seed fixes the faults, so the old reports returned when their seeds were run a
 | `replicas`, 1 | 1,269 of 293,151 calls failed with a live replica untried | A bug, now fixed: a failed replica cost less than a live one with a latency tail, and used up the retry budget | One dead replica of four got 25 to 30% of the attempts | None in the same seed since a failed replica ranks last |
 | `proxy_drains`, 1, with pauses | 26 RPCs failed | A proxy's attempts are fail-fast, so a target's pause of a second fails them | The status says `unreachable`, with delivery `unknown` | Documented. The scenario has only drains |
 
-One rule has an allowance. An attached caller may get `timeout` for a reply that its daemon confirmed within 50 ms of the deadline,
-which happened in 5 of 1.8 million sends.
+One rule had an allowance. An attached caller could get `timeout` for a reply that its daemon confirmed within 50 ms of the deadline,
+which happened in 5 of 1.8 million sends. That was [a bug](bugs/attached-confirmed-replies-lost.md), and the allowance is deleted.
 
 ## The fault simulator
 
