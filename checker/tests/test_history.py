@@ -147,6 +147,22 @@ def test_history_keeps_every_promise(lab: Lab, name: str) -> None:
         pytest.xfail(f"see journal/bugs: {summary['violations']}")
 
 
+def test_short_history_keeps_the_safety_rules(lab: Lab) -> None:
+    scenario = Scenario(
+        duration_s=20, messages_per_second=1500, daemon_hosts=(1, 3, 4), late_read_ms=2000, fault_gap_s=5
+    )
+    fleet = Fleet(lab, Path(os.environ["TFRAME_HISTORY"]), scenario)
+    inject_faults(fleet)
+    fleet.stop()
+    *violations, last_line = fleet.run_program("check-safety").splitlines()
+    lab.figures |= (summary := orjson.loads(last_line))
+    assert not violations, "\n".join([*violations, f"the run is in {fleet.directory}"])
+    assert summary["faults"] > 0
+    assert summary["dequeued"] > 1000
+    for path in fleet.directory.glob("*.history"):
+        path.unlink()
+
+
 def test_history_check_reports_planted_violations(lab: Lab) -> None:
     fleet, _ = run_scenario(
         lab, replace(NO_FAULTS, duration_s=2, messages_per_second=1000, forbids_unknown=True)

@@ -20,6 +20,8 @@ enum Command {
     },
     /// Checks a run. The last line of the output is a JSON summary.
     Check { directory: PathBuf },
+    /// Like `check`, with only the rules that hold under any load.
+    CheckSafety { directory: PathBuf },
     /// Alters a clean run in one way for each rule, and fails unless that rule reports it.
     Plant { directory: PathBuf },
     /// Prints the faults, peer events and failures between two times, in ms from the first start.
@@ -39,7 +41,8 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Node { options } => node::run_node(serde_json::from_str(&options)?),
-        Command::Check { directory } => check::print_report(&directory),
+        Command::Check { directory } => check::print_report(&directory, false),
+        Command::CheckSafety { directory } => check::print_report(&directory, true),
         Command::Plant { directory } => check::plant_violations(&directory),
         Command::Timeline {
             directory,

@@ -84,19 +84,27 @@ fn get_class(exchange: &Exchange, message: &Message) -> String {
     )
 }
 
-fn check_run(run: &Run) -> (History, Report) {
+fn check_safety(run: &Run) -> (History, Report) {
     let mut report = Report::default();
     let history = History::new(run, &mut report);
     safety::check_safety(&history, &mut report);
+    (history, report)
+}
+
+fn check_run(run: &Run) -> (History, Report) {
+    let (history, mut report) = check_safety(run);
     liveness::check_liveness(&history, &mut report);
     streams::check_streams(&history, &mut report);
     replicas::check_replica_calls(&history, &mut report);
     (history, report)
 }
 
-pub fn print_report(directory: &Path) -> anyhow::Result<()> {
+pub fn print_report(directory: &Path, is_safety_only: bool) -> anyhow::Result<()> {
     let run = Run::load(directory)?;
-    let (history, report) = check_run(&run);
+    let (history, report) = match is_safety_only {
+        true => check_safety(&run),
+        false => check_run(&run),
+    };
     for (rule, classes) in &report.violations {
         for (class, (count, example)) in classes {
             println!("{rule}: {count} of [{class}], such as {example}");
