@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, UnixTime};
-use rustls::server::{NoServerSessionStorage, ParsedCertificate};
+use rustls::pki_types::UnixTime;
+use rustls::server::NoServerSessionStorage;
 use rustls::sign::{CertifiedKey, SigningKey, SingleCertAndKey};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ServerConfig};
 use tframe_proto::CipherSuite;
 
-use crate::certificate::{CertificateError, PeerCertificate, parse_certificate};
+use crate::certificate::{CertificateError, PeerCertificate};
+use crate::own_chain::OwnChains;
 use crate::pem::{CredentialError, PemSource, PemSources};
 use crate::principal::Principal;
 use crate::roots::parse_roots;
@@ -20,36 +21,8 @@ use crate::trust::Trust;
 
 /// Keeps a certificate's other services from completing a tframe exchange, and the reverse.
 pub(crate) const ALPN_PROTOCOL: &[u8] = b"tframe";
-/// Leaves room for the rest of a flight within the exchange's limit.
-const MAX_CHAIN_BYTES: usize = 12 << 10;
 
 impl PemSources {
-    /// Returns the chain with the certificate of `key` first, wherever a combined file has it. Of several
-    /// such certificates, it keeps the one that has begun at `now` and expires last.
-    fn parse_chain(
-        &self,
-        key: Option<&dyn SigningKey>,
-        now: UnixTime,
-    ) -> Result<Arc<[CertificateDer<'static>]>, CredentialError> {
-        let chain = self.certificate.parse_certificates()?;
-        let length: usize = chain.iter().map(|certificate| certificate.len()).sum();
-        if length > MAX_CHAIN_BYTES {
-            let cause = format!("the chain has {length} bytes, and the limit is {MAX_CHAIN_BYTES}");
-            return Err(self.certificate.build_error(cause));
-        }
-        let public_key = key.and_then(|key| key.public_key());
-        let (leaves, issuers): (Vec<_>, Vec<_>) = chain.into_iter().partition(|certificate| {
-            (ParsedCertificate::try_from(certificate).ok())
-                .is_some_and(|parsed| Some(parsed.subject_public_key_info()) == public_key)
-        });
-        let leaf = leaves.into_iter().max_by_key(|leaf| {
-            let validity = parse_certificate(leaf).ok()?.validity().clone();
-            let has_begun = validity.not_before.timestamp() <= now.as_secs() as i64;
-            Some((has_begun, validity.not_after.timestamp()))
-        });
-        Ok(leaf.into_iter().chain(issuers).collect())
-    }
-
     fn load_key(&self, provider: &CryptoProvider) -> Result<Arc<dyn SigningKey>, CredentialError> {
         let cause = "it is not a valid ECDSA, Ed25519 or RSA key; ECDSA needs the named curve P-256, \
                      P-384 or P-521, and RSA 2048 to 8192 bits";
@@ -64,6 +37,8 @@ impl PemSources {
 #[derive(Clone)]
 pub struct Credentials {
     own_certificate: PeerCertificate,
+    /// When a further certificate of the key begins, in seconds since 1970.
+    next_start: Option<u64>,
     key: Arc<SingleCertAndKey>,
     trust: Arc<Trust>,
     pub(crate) client: Arc<ClientConfig>,
@@ -84,16 +59,13 @@ impl Credentials {
         let provider = create_provider(min_suite);
         let key = sources.load_key(&provider);
         let now = read_time(&*clock);
-        let (chain, roots) = (
-            sources.parse_chain(key.as_deref().ok(), now)?,
-            parse_roots(&sources.trust_roots)?,
-        );
-        let trust = Arc::new(Trust::new(roots, &provider));
-        let own_certificate = trust.verify_own_chain(&chain, now).map_err(|error| {
+        let chains = OwnChains::parse(&sources.certificate, key.as_deref().ok())?;
+        let trust = Arc::new(Trust::new(parse_roots(&sources.trust_roots)?, &provider));
+        let own_certificate = chains.select_chain(&trust, now).map_err(|error| {
             let roots = sources.trust_roots.get_origin();
             (sources.certificate).build_error(format!("{error} (verified with {roots})"))
         })?;
-        let key = CertifiedKey::new(chain.to_vec(), key?);
+        let key = CertifiedKey::new(own_certificate.chain.to_vec(), key?);
         key.keys_match().map_err(|_| {
             let certificate = sources.certificate.get_origin();
             (sources.private_key).build_error(format!("it is not the key of {certificate}"))
@@ -104,6 +76,7 @@ impl Credentials {
         _ = provider.secure_random.fill(&mut [0]);
         Ok(Self::assemble_parts(
             own_certificate,
+            chains.find_next_start(now),
             key,
             trust,
             provider,
@@ -121,12 +94,18 @@ impl Credentials {
         Ok((!self.trust.has_roots(&roots)).then(|| {
             Self::assemble_parts(
                 self.own_certificate.clone(),
+                self.next_start,
                 self.key.clone(),
                 Trust::new(roots, provider).into(),
                 provider.clone(),
                 self.client.time_provider.clone(),
             )
         }))
+    }
+
+    /// Returns whether a certificate of the same sources has begun since they were loaded.
+    pub(crate) fn has_new_certificate(&self) -> bool {
+        (self.next_start).is_some_and(|start| self.read_clock().as_secs() >= start)
     }
 
     /// Verifies the own chain again, because the certificate that has expired may not be needed.
@@ -138,6 +117,7 @@ impl Credentials {
 
     fn assemble_parts(
         own_certificate: PeerCertificate,
+        next_start: Option<u64>,
         key: Arc<SingleCertAndKey>,
         trust: Arc<Trust>,
         provider: Arc<CryptoProvider>,
@@ -165,6 +145,7 @@ impl Credentials {
 
         Self {
             own_certificate,
+            next_start,
             key,
             trust,
             client: Arc::new(client),

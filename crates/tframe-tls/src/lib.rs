@@ -19,6 +19,7 @@ mod exchange;
 pub mod fuzzing;
 #[cfg(feature = "issuer")]
 mod issuer;
+mod own_chain;
 mod pem;
 mod policy;
 mod principal;

@@ -93,7 +93,8 @@ impl Reloader {
         let config = self.authenticator.get_config();
         if self.source == ReloadSource::Submissions {
             let candidate = self.state.lock().candidate.clone();
-            return candidate.map_or(Ok(()), |sources| self.adopt_sources(sources));
+            return self
+                .adopt_sources(candidate.unwrap_or_else(|| self.authenticator.get_sources()));
         }
         // An unreadable certificate or key must not keep a removed root in use.
         let (sources, read_result) = match config.read_sources() {
@@ -114,7 +115,8 @@ impl Reloader {
     fn adopt_sources(&self, sources: Arc<PemSources>) -> Result<(), CredentialError> {
         // Refused sources equal those in use if only their roots are new, and are still an error.
         let was_refused = self.state.lock().has_refused_sources;
-        if sources == self.authenticator.get_sources() && !was_refused {
+        let is_due = was_refused || self.authenticator.get_credentials().0.has_new_certificate();
+        if sources == self.authenticator.get_sources() && !is_due {
             return Ok(());
         }
         let result = self.authenticator.replace_sources(sources);

@@ -75,6 +75,18 @@ fn latest_valid_certificate_of_the_key_is_the_leaf_in_any_order() {
 }
 
 #[test]
+fn later_certificate_of_the_key_displaces_no_leaf_if_it_is_untrusted_or_has_another_principal() {
+    let (authority, key) = (Authority::new("root"), KeyPair::generate().unwrap());
+    for (issuer, principal) in [(&Authority::new("other"), SEARCH), (&authority, INDEX)] {
+        let mut parameters = describe_leaf(&[principal]);
+        parameters.not_after = rcgen::date_time_ymd(2045, 1, 1);
+        let mut texts = authority.issue_with(&describe_leaf(&[SEARCH]), &key);
+        texts.certificate += &issuer.issue_with(&parameters, &key).certificate;
+        assert_eq!(texts.load().get_valid_until(), get_time(2040));
+    }
+}
+
+#[test]
 fn private_extension_may_have_a_long_identifier() {
     let mut parameters = describe_leaf(&[SEARCH]);
     let extension = CustomExtension::from_oid_content(&[2, 25, u64::MAX], vec![5, 0]);

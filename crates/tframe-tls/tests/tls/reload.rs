@@ -100,3 +100,25 @@ fn expiry_of_an_unused_certificate_is_not_that_of_the_chain() {
         assert_eq!(credentials.get_valid_until(), get_time(2040));
     }
 }
+
+#[test]
+fn appended_renewal_is_adopted_when_it_begins() {
+    let (authority, key) = (Authority::new("root"), rcgen::KeyPair::generate().unwrap());
+    let mut parameters = crate::support::describe_leaf(&[SEARCH]);
+    let mut texts = authority.issue_with(&parameters, &key);
+    parameters.not_before = rcgen::date_time_ymd(2035, 1, 1);
+    parameters.not_after = rcgen::date_time_ymd(2045, 1, 1);
+    texts.certificate += &authority.issue_with(&parameters, &key).certificate;
+    let (config, clock) = (TlsConfig::new("", "", ""), Clock::new(2031));
+    let authenticator = TlsAuthenticator::new(&config, texts.build_sources(), clock.clone());
+    let reloader = Reloader::new(authenticator.unwrap(), ReloadSource::Submissions);
+    for (year, expected) in [(2034, (2040, 0)), (2035, (2045, 1)), (2036, (2045, 1))] {
+        clock.set_seconds(get_time(year).as_secs());
+        reloader.poll();
+        let (credentials, count) = reloader.get_authenticator().get_credentials();
+        assert_eq!(
+            (credentials.get_valid_until(), count),
+            (get_time(expected.0), expected.1)
+        );
+    }
+}
