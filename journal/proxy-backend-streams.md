@@ -17,6 +17,22 @@ The rejected options below were rejected by reading the sources of `h2`, hyper a
 | A failure within a response message | The incomplete message is held back and dropped | A reset: only REFUSED_STREAM means `UNAVAILABLE`, and clients repeat the RPC after it. Closing the client's connection fails its other RPCs |
 | When has a request's frame been read? | When its reader drops it or asks for the next | Only at its drop: a handler that collects a body would deadlock at the window. Only at the next poll: a handler that reads one message would count for ever |
 
+## Cost
+
+Wall-clock on four shared, busy cores: `benchmarks/grpc_comparison.py`, four alternated runs of 2 s, with each run's figure.
+
+| Case | Before | After |
+|---|---|---|
+| Two proxies, 1,000 calls/s: p50 in µs | 991, 602, 777, 613 | 1,037, 617, 927, 750 |
+| The same on loopback, three runs | 652, 531, 743 | 607, 628, 853 |
+| Two proxies on loopback, 64 open: thousand calls/s | 19.1, 19.4, 22.7 | 21.1, 18.8, 21.7 |
+| Two proxies, `DoGet` of 1 MB batches: Gb/s | 3.6, 4.6, 3.9, 3.8 | 3.6, 4.8, 3.7, 3.9 |
+| No proxy, 256 open: thousand calls/s | 208, 244, 237, 273 | 222, 258, 227, 229 |
+| No proxy, `DoPut`: Gb/s | 9.9, 12.8, 12.4, 12.7 | 12.4, 12.5, 13.4, 11.6 |
+
+The p50 through the proxies was higher in six of seven pairs, by a median of 15%, with the same number of writes for each call. That is within the spread of either version, and was not traced.
+A client's first RPC also waits for its backend connection, and a response message is no longer passed on before its end.
+
 ## What remains
 
 - A request that is in the backend's socket when it pauses is executed later, as over plain HTTP/2.

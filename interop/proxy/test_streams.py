@@ -2,6 +2,7 @@
 
 import signal
 import socket
+import subprocess
 from pathlib import Path
 
 import grpc
@@ -268,3 +269,26 @@ def test_idempotent_request_that_arrives_slowly_is_still_repeated(testbed: Testb
         connection = backend.accept_connection()
         connection.expect_request(b"request")
         connection.close()
+
+
+def test_connection_without_a_preface_does_not_hold_the_drain(testbed: Testbed) -> None:
+    target = testbed.start_rust_server()
+    proxy = testbed.start_proxy("--listen", "127.0.0.1:0", "--to", target, "--drain-ms", "3600000")
+    host, port = proxy.listen.split(":")
+    testbed.stack.enter_context(socket.create_connection((host, int(port))))
+    # The proxy accepts connections in order.
+    testbed.create_stub(proxy).EmptyCall(messages.Empty())
+    proxy.process.terminate()
+    assert proxy.process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_kernel_watches_the_hosts_of_clients_and_of_the_backend(chain: Chain) -> None:
+    call = chain.start_rpc(b"")
+    chain.backend.accept_connection().expect_request(b"")
+
+    def has_keepalive(*condition: str) -> bool:
+        return b"keepalive" in subprocess.check_output(["ss", "--tcp", "--options", *condition])
+
+    wait_until(lambda: has_keepalive("src", chain.client_proxy.listen))
+    wait_until(lambda: has_keepalive("dst", chain.backend.address))
+    call.cancel()

@@ -17,11 +17,11 @@ use crate::wire::{ACCEPTOR_BIT, OpenKind, ReplyKind};
 use crate::{Stream, StreamError, StreamSender};
 
 /// The opening calls without an outcome. The acceptor's frames can overtake its reply, and the first of
-/// them then creates the stream.
+/// them then creates the stream. Only the reply says who the acceptor is, so each sender of a frame gets one.
 pub struct Openings {
     /// It starts at random, so that frames for a previous incarnation match no stream.
     next_key: AtomicU64,
-    early_streams: Mutex<FxHashMap<u64, Option<Box<Stream>>>>,
+    early_streams: Mutex<FxHashMap<u64, Vec<Stream>>>,
 }
 
 impl Openings {
@@ -39,10 +39,10 @@ impl Openings {
     /// Creates the stream that `frame` is for, if its call has no outcome yet.
     pub fn create_early_stream(&self, shared: &Arc<Shared>, key: u64, frame: &Received) {
         if key & ACCEPTOR_BIT == 0
-            && let Some(slot @ None) = self.early_streams.lock().get_mut(&key)
+            && let Some(streams) = self.early_streams.lock().get_mut(&key)
         {
-            let stream = shared.add_stream(frame.get_peer(), &frame.from, key);
-            *slot = stream.ok().map(Box::new);
+            // It fails if this sender already has the stream.
+            streams.extend(shared.add_stream(frame.get_peer(), &frame.from, key));
         }
     }
 }
@@ -79,20 +79,23 @@ impl Opening {
 
     fn take_stream(&self, reply: &Reply) -> Result<Stream, StreamError> {
         let mut early_streams = self.shared.openings.early_streams.lock();
-        let Some(stream) = early_streams.remove(&self.key).flatten() else {
+        let mut streams = early_streams.remove(&self.key).unwrap_or_default();
+        let replier = (reply.get_peer(), reply.from.incarnation);
+        let result = match (streams.iter())
+            .position(|stream| stream.sender.get_link().get_key() == replier)
+        {
+            Some(index) => Ok(streams.swap_remove(index)),
             // The lock is held, so that the dispatcher finds the key in one of the two tables.
-            return (self.shared).add_stream(reply.get_peer(), &reply.from, self.key);
+            None => (self.shared).add_stream(reply.get_peer(), &reply.from, self.key),
         };
         drop(early_streams);
-        let is_replier =
-            stream.sender.get_link().get_key() == (reply.get_peer(), reply.from.incarnation);
-        is_replier.then_some(*stream).ok_or(StreamError::Malformed)
+        result
     }
 }
 
 impl Drop for Opening {
     fn drop(&mut self) {
-        let _early_stream = self.shared.openings.early_streams.lock().remove(&self.key);
+        let _early_streams = self.shared.openings.early_streams.lock().remove(&self.key);
     }
 }
 
@@ -109,7 +112,7 @@ impl OpeningCall {
         message: &OpeningMessage,
     ) -> Result<Self, StreamError> {
         let (shared, key) = (shared.clone(), message.key);
-        shared.openings.early_streams.lock().insert(key, None);
+        shared.openings.early_streams.lock().insert(key, Vec::new());
         let mut opening = Opening {
             shared,
             key,

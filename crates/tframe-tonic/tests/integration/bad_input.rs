@@ -188,3 +188,29 @@ async fn random_messages_leave_the_server_working() {
     check_unary_echo(&pair, create_data(0, 1 << 20)).await;
     assert!(!serving.is_finished());
 }
+
+#[tokio::test]
+async fn frame_of_another_peer_does_not_fail_an_opening() {
+    let pair = Pair::new();
+    let server = (pair.network).bind_endpoint("192.0.2.4:0", &Config::default());
+    let (server, client) = (server.unwrap(), pair.client.clone());
+    let (address, client_address) = (
+        server.get_info().address,
+        client.get_endpoint().get_info().address,
+    );
+    let opening = tokio::spawn(async move { client.open_stream(address, b"").await });
+    let request = limit_duration(server.recv()).await.unwrap();
+    // Keys are consecutive, so any other server of this client could compute this one.
+    let key = u64::from_be_bytes(request.data[1..9].try_into().unwrap());
+    let other_peer = bind_raw_peer(&pair);
+    for (peer, rest) in [
+        (&other_peer, b"\0\0\0\0\0\0\0\0forged"),
+        (&server, b"\0\0\0\0\0\0\0\0intact"),
+    ] {
+        let receipt = peer.send(client_address, &encode_message(0x22, key, rest));
+        receipt.unwrap().await.unwrap();
+    }
+    server.reply(&request, b"\x13").unwrap();
+    let mut stream = limit_duration(opening).await.unwrap().unwrap();
+    assert_eq!(stream.receiver.recv().await, Ok(Some("intact".into())));
+}

@@ -15,12 +15,14 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::graceful::GracefulShutdown;
 use tframe_tonic::Channel;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::{TcpListener, UnixListener, UnixStream};
+use tokio::sync::watch;
 use tonic::Status;
 use tonic::body::Body;
 use tower::Service;
 
-use super::address::{Address, Socket};
+use super::address::{Address, Socket, configure_socket};
 use super::authority::AuthorityFilter;
 use super::client_index::{ClientIndexes, set_client_index};
 use super::metrics::{OpenRpc, RpcCounters};
@@ -97,7 +99,7 @@ impl Listener {
         match self {
             Self::Tcp(listener) => {
                 let (socket, _) = listener.accept().await?;
-                socket.set_nodelay(true)?;
+                configure_socket(&socket)?;
                 Ok(Box::new(AuthorityFilter::new(socket)))
             }
             Self::Unix(listener, _) => {
@@ -138,6 +140,7 @@ impl Listener {
             .max_frame_size(relay::MAX_FRAME_BYTES)
             .max_header_list_size(MAX_HEADER_LIST_BYTES);
         let connections = GracefulShutdown::new();
+        let (drain_signal, drain) = watch::channel(());
         let mut end = pin!(end);
         loop {
             let socket = tokio::select! {
@@ -146,15 +149,26 @@ impl Listener {
             };
             match socket {
                 Ok(socket) => {
-                    let connection =
-                        builder.serve_connection(TokioIo::new(socket), create_service());
+                    let (builder, service) = (builder.clone(), create_service());
+                    let (watcher, mut drain) = (connections.watcher(), drain.clone());
                     // An error concerns that client alone.
-                    tokio::spawn(connections.watch(connection));
+                    tokio::spawn(async move {
+                        // hyper's shutdown waits for the preface, which a port check never sends.
+                        let mut socket = BufReader::with_capacity(1, socket);
+                        tokio::select! {
+                            biased;
+                            _ = socket.fill_buf() => {}
+                            _ = drain.changed() => return,
+                        }
+                        _ = watcher
+                            .watch(builder.serve_connection(TokioIo::new(socket), service))
+                            .await;
+                    });
                 }
                 Err(_) => tokio::time::sleep(ACCEPT_BACKOFF).await,
             }
         }
-        drop(self);
+        drop((self, drain_signal));
         connections.shutdown().await;
     }
 }

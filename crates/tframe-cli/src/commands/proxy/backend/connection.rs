@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::io::InspectReader;
 
 use super::stream::QueuedData;
-use crate::commands::proxy::address::{Address, Socket};
+use crate::commands::proxy::address::{Address, Socket, configure_socket};
 use crate::commands::proxy::relay;
 use crate::log::write_line;
 
@@ -111,7 +111,7 @@ impl ConnectionPool {
         Ok(match &self.address {
             Address::Tcp(address) => {
                 let socket = TcpStream::connect(address).await?;
-                socket.set_nodelay(true)?;
+                configure_socket(&socket)?;
                 Box::new(socket)
             }
             Address::Unix(path) => loop {
