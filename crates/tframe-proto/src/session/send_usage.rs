@@ -158,3 +158,56 @@ impl SendUsage {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fills the budget with the replies of callers that take turns. The first `paused_count` then keep an awaited
+    /// reply in the margin, and each other caller must get one.
+    fn check_awaited_replies(
+        caller_count: usize,
+        paused_count: usize,
+        length: usize,
+        turn_length: usize,
+    ) {
+        let (limits, mut total) = (Limits::default(), SendUsage::default());
+        let mut callers = vec![SendUsage::default(); caller_count];
+        let mut previous_total = None;
+        while previous_total.replace(total) != Some(total) {
+            for usage in &mut callers {
+                for _ in 0..turn_length {
+                    if !usage.has_room(&total, &limits, length, true) {
+                        break;
+                    }
+                    usage.add_message(length, true, false);
+                    total.add_message(length, true, false);
+                }
+            }
+        }
+        for (index, usage) in callers.iter().enumerate() {
+            let level = usage.select_budget(&total, &limits, length, true, [0, 1]);
+            assert_eq!(level, Some(1), "caller {index} of {caller_count}");
+            if index < paused_count {
+                total.add_message(length, true, true);
+            }
+        }
+    }
+
+    #[test]
+    fn callers_that_fill_the_budget_get_their_awaited_replies() {
+        for length in [4 << 20, 100_000] {
+            for caller_count in (1..=100).chain([256]) {
+                for turn_length in [1, 7, usize::MAX] {
+                    check_awaited_replies(caller_count, 0, length, turn_length);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn callers_get_their_awaited_replies_beside_paused_ones() {
+        check_awaited_replies(4, 1, 4 << 20, usize::MAX);
+        check_awaited_replies(256, 32, 4 << 20, 1);
+    }
+}

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::deadlines::list_failures;
 use super::replies::{UnreadTags, extract_messages, reply_to_all, run_with_reader};
-use super::{Pair, get_address};
+use super::{Pair, drop_packets_of, get_address};
 use crate::{
     Config, Delivery, Engine, FailureReason, MILLISECOND, Nanos, SECOND, SendError, SendOptions,
 };
@@ -177,4 +177,28 @@ fn awaited_reply_passes_the_limit_of_an_engine_that_has_moved_its_peer() {
     });
     let (accepted, refused) = (Ok(()), Err(SendError::Backpressure));
     assert_eq!(results[3..], [accepted, refused, accepted, refused]);
+}
+
+#[test]
+fn calls_awaited_in_order_complete_after_a_server_pause() {
+    const CALL_COUNT: u64 = 60;
+    let (mut pair, mut unread) = (create_pair(4000), UnreadTags::default());
+    start_calls(&mut pair, 0..CALL_COUNT, 60 * SECOND);
+    // The replies arrive after their lease, and are held and then dropped.
+    pair.now += 370 * MILLISECOND;
+    reply_to_all(&mut pair, 4000);
+    pair.run_with(20 * MILLISECOND, drop_packets_of(0));
+    assert!(pair.engines[0].has_held_messages());
+    pair.run_disconnected(12 * SECOND);
+    assert_eq!(pair.engines[0].get_receive_usage().1, 0);
+    while pair.engines[0].get_receive_usage().1 == 0 {
+        pair.run(1);
+    }
+    for tag in 0..CALL_COUNT {
+        // The repeated replies may have taken the first margin.
+        let has_reply = (1..=2).any(|level| await_call(&mut pair, &mut unread, tag, level));
+        assert!(has_reply, "tag = {tag}");
+        pair.engines[0].release_reply(4000);
+    }
+    assert_eq!(pair.engines[0].get_receive_usage(), (0, 0));
 }
