@@ -202,3 +202,14 @@ fn calls_awaited_in_order_complete_after_a_server_pause() {
     }
     assert_eq!(pair.engines[0].get_receive_usage(), (0, 0));
 }
+
+/// See `journal/bugs/long-replies-block-short-messages.md`.
+#[test]
+fn long_reply_does_not_delay_the_receipt_of_its_request() {
+    let mut pair = create_pair(40_000);
+    pair.defers_receipts = true;
+    start_calls(&mut pair, 0..100, 60 * SECOND);
+    reply_to_all(&mut pair, 40_000);
+    run_with_reader(&mut pair, MILLISECOND, |_, _| {});
+    assert_eq!(pair.engines[0].get_counters().messages_confirmed, 100);
+}
