@@ -24,6 +24,8 @@ pub(super) struct Window {
     /// Since when the application has had messages without interruption.
     measured_since: Option<Nanos>,
     dequeue_count: usize,
+    /// Whether the current batch has returned a message to the engine.
+    has_requeues: bool,
     /// The duration of the engine's last pass. The application must have work for two of them.
     pub(super) pass_ns: Nanos,
 }
@@ -38,6 +40,7 @@ impl Window {
             copied_count: 0,
             measured_since: None,
             dequeue_count: 0,
+            has_requeues: false,
             pass_ns: 0,
         }
     }
@@ -75,21 +78,25 @@ impl Window {
     }
 
     #[inline]
-    pub(super) fn remove_message(&mut self, length: usize) {
+    pub(super) fn remove_message(&mut self, length: usize, is_requeued: bool) {
         self.message_count = self.message_count.saturating_sub(1);
         self.copied_count = self
             .copied_count
             .saturating_sub(self.is_copied(length).into());
         self.byte_count = self.byte_count.saturating_sub(length);
-        self.dequeue_count += 1;
+        self.dequeue_count += usize::from(!is_requeued);
+        self.has_requeues |= is_requeued;
     }
 
     /// Follows a batch of dequeues. The window doubles if the application emptied it while the engine
-    /// `has_backlog`, and otherwise follows the application's rate.
+    /// `has_backlog`, and otherwise follows the application's rate. A requeue is no work of the application.
     pub(super) fn adjust_limit(&mut self, now: Nanos, has_backlog: bool) {
         let target_ns = TARGET_NS.max(2 * self.pass_ns);
+        let has_requeues = std::mem::take(&mut self.has_requeues);
         let limit = match self.measured_since {
-            _ if self.message_count == 0 => self.sender_limit << u8::from(has_backlog),
+            _ if self.message_count == 0 && !has_requeues => {
+                self.sender_limit << u8::from(has_backlog)
+            }
             Some(start) if now < start + MEASUREMENT_NS => return,
             Some(start) => ((self.dequeue_count as u64 * target_ns).div_ceil(now - start) as usize)
                 .max(self.sender_limit / 2),
@@ -120,10 +127,27 @@ mod tests {
             }
             *now += interval_ns;
             count = window.get_message_count().min(batch_length);
-            (0..count).for_each(|_| window.remove_message(600));
+            (0..count).for_each(|_| window.remove_message(600, false));
             window.adjust_limit(*now, true);
         }
         count
+    }
+
+    #[test]
+    fn window_shrinks_for_a_reader_whose_messages_outlast_their_lease() {
+        let (mut window, mut now) = (Window::new(), 0);
+        run_reader(&mut window, &mut now, 10_000_000, usize::MAX);
+        for _ in 0..20 {
+            while !window.is_full() {
+                window.add_message(600);
+            }
+            window.remove_message(600, false);
+            window.adjust_limit(now, true);
+            now += 500_000_000;
+            (0..window.get_message_count()).for_each(|_| window.remove_message(600, true));
+            window.adjust_limit(now, true);
+        }
+        assert_eq!(window.get_sender_limit(), MIN_SENDER_LIMIT);
     }
 
     #[test]
