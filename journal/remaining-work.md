@@ -31,7 +31,7 @@ The [known issues](../README.md#known-issues) list the open bugs with their test
 | Deployment | The packet device opens before readiness only with `--address`. `tcp_only` accepts framing settings | [deployment.md](deployment.md) |
 | Loss recovery | Behind a firewall that queues out-of-order segments, 0.1% loss at 500,000 messages/s can still get a few sends refused (simulated) | [The cause](bugs/queueing-firewall-refuses-short-messages.md) |
 | gRPC | Twice HTTP/2's Flight rate, four times its unary calls, and proxies that add 200 µs. Long windows for a stream whose only short messages are its acknowledgments | [grpc-streams.md](grpc-streams.md#a-fourth-pass-traces-and-options-that-were-not-kept) |
-| Thousands of peers | `tframe rate --peers 10000` is far slower than in f4fef28, also without flow pings | [The first cause](bugs/flow-pings-saturate-busy-host.md) |
+| Thousands of peers | `tframe rate --peers 10000` is far slower than in f4fef28, also without flow pings, and calls can time out. With 5,000 peers, the first burst of pings can fill a run of 1 s | [The first cause](bugs/flow-pings-saturate-busy-host.md) |
 | Not measured | A physical NIC; 1,000 machines. On the present code: several machines, `demo`, `bench --hosts`, the service benchmark's overloads, and eRPC | [earlier-figures.md](earlier-figures.md) |
 
 ## Changes that are in history and not applied

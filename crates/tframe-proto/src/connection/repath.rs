@@ -12,8 +12,9 @@ use super::rate_limit::RateLimit;
 use crate::Nanos;
 use crate::path::PathLoss;
 use crate::timeouts::{
-    MAX_FLOW_PING_INTERVAL_NS, MIN_FLOW_PING_INTERVAL_NS, MIN_REPLACEMENT_AGE_NS,
-    PROMPT_FLOW_PING_NS, REPLACEMENT_INTERVAL_NS, RESPONDER_REPATH_DELAY_NS, STALL_NS,
+    LATE_ANSWER_MEMORY_NS, MAX_FLOW_PING_INTERVAL_NS, MIN_FLOW_PING_INTERVAL_NS,
+    MIN_LATE_ANSWER_NS, MIN_REPLACEMENT_AGE_NS, PROMPT_FLOW_PING_NS, REPLACEMENT_INTERVAL_NS,
+    RESPONDER_REPATH_DELAY_NS, STALL_NS,
 };
 use crate::wire::frame::Rejection;
 
@@ -33,6 +34,7 @@ const MAX_DIAL_COUNT: u8 = 8;
 pub struct FlowHealth {
     /// Whether the peer has acknowledged nothing since a probe timeout.
     pub is_unanswered: bool,
+    pub acknowledged_position: u64,
     pub is_initiator: bool,
     /// The time after which an answer is late.
     pub rtt_bound_ns: Nanos,
@@ -62,6 +64,9 @@ enum State {
 struct Check {
     state: State,
     started_at: Nanos,
+    /// The flow's acknowledged position, and the last time at which the flow was still unanswered there.
+    position: u64,
+    silent_at: Nanos,
     port_index: u8,
     /// Whether the last ping from `port_index` has had no answer from the peer.
     is_port_unanswered: bool,
@@ -79,6 +84,9 @@ pub struct Repath {
     /// A flow that goes silent before this time is left to its stall timeout. A middlebox may be blocking
     /// each flow after its handshake, which only that timeout turns into a fallback.
     trusted_at: Nanos,
+    /// The longest recent silence that the peer has ended itself, and when that is forgotten. Pings would only
+    /// lengthen the queue of a busy peer, so a check waits for twice that time.
+    late_answer: (Nanos, Nanos),
     limit: RateLimit<3, REPLACEMENT_INTERVAL_NS>,
 }
 
@@ -88,6 +96,7 @@ impl Default for Repath {
             deadline: Nanos::MAX,
             check: Check::default(),
             trusted_at: 0,
+            late_answer: (0, 0),
             limit: RateLimit::default(),
         }
     }
@@ -121,9 +130,38 @@ impl Repath {
         (self.deadline, self.check.state) = (Nanos::MAX, State::Abandoned);
     }
 
+    fn get_late_answer_delay(&self, now: Nanos) -> Nanos {
+        let (delay_ns, expires_at) = self.late_answer;
+        if now < expires_at { delay_ns } else { 0 }
+    }
+
+    /// Ends a check whose flow has had an acknowledgment.
+    fn record_answer(&mut self) {
+        let Check {
+            started_at,
+            silent_at,
+            ..
+        } = self.check;
+        if silent_at >= started_at + MIN_LATE_ANSWER_NS {
+            let delay_ns = (silent_at - started_at).max(self.get_late_answer_delay(started_at));
+            self.late_answer = (delay_ns, silent_at + LATE_ANSWER_MEMORY_NS);
+        }
+        self.end_check();
+    }
+
     /// Runs at each timer of the subflow. A step must be followed by `record_ping`, `postpone_ping`,
     /// `begin_dials` or `abandon_check`.
     pub fn poll_step(&mut self, now: Nanos, flow: FlowHealth) -> Option<RepathStep> {
+        // No timer may have run between an acknowledgment and the next probe timeout.
+        if matches!(self.check.state, State::Checking | State::Abandoned)
+            && (!flow.is_unanswered || flow.acknowledged_position != self.check.position)
+        {
+            self.record_answer();
+        }
+        if self.is_healthy() {
+            (self.check.started_at, self.check.position) = (now, flow.acknowledged_position);
+        }
+        self.check.silent_at = now;
         match self.check.state {
             _ if !flow.is_unanswered => self.end_check(),
             State::Healthy if now < self.trusted_at || !self.limit.has_room(now) => {
@@ -134,8 +172,9 @@ impl Repath {
                     true => MIN_FLOW_PING_INTERVAL_NS,
                     false => RESPONDER_REPATH_DELAY_NS,
                 };
-                (self.check.state, self.check.started_at) = (State::Checking, now);
-                self.deadline = now + delay_ns + flow.rtt_bound_ns;
+                self.check.state = State::Checking;
+                self.deadline =
+                    now + (delay_ns + flow.rtt_bound_ns).max(2 * self.get_late_answer_delay(now));
             }
             State::Checking if now >= self.check.started_at + STALL_NS => self.abandon_check(),
             State::Checking | State::Dialing | State::Abandoned => {}

@@ -22,6 +22,7 @@ fn get_flow_health(subflow: &Subflow) -> Option<FlowHealth> {
     let flow = (path.get_flow()).filter(|_| subflow.dialer.verification.is_none())?;
     Some(FlowHealth {
         is_unanswered: flow.is_unanswered(),
+        acknowledged_position: flow.get_acknowledged_position(),
         is_initiator: path.is_initiator(),
         rtt_bound_ns: flow.get_rtt().get_upper_bound(),
         min_rtt_ns: flow.get_rtt().get_minimum(),

@@ -136,9 +136,7 @@ fn flow_of_a_paused_peer_stays_and_each_ping_gets_one_answer() {
     assert_eq!(pair.engines[0].get_counters().syns_sent, 1);
 }
 
-/// A known issue: see `journal/bugs/flow-pings-saturate-busy-host.md`.
 #[test]
-#[should_panic(expected = "each late acknowledgment starts another check")]
 fn peer_that_has_just_been_slow_gets_no_further_pings() {
     let (mut pair, _) = connect_pair();
     let ping_counts = [1, 2].map(|tag| {
@@ -160,6 +158,30 @@ fn peer_that_has_just_been_slow_gets_no_further_pings() {
         ping_counts[1], ping_counts[0],
         "each late acknowledgment starts another check"
     );
+}
+
+#[test]
+fn flow_of_a_peer_that_has_been_slow_is_still_replaced_before_its_stall() {
+    // The first probe timeout keeps its backoff of 48 ms, because the late acknowledgment gave no sample.
+    for (idle_ns, recovery_ns) in [
+        (50 * MILLISECOND, 200 * MILLISECOND),
+        (2 * SECOND, 100 * MILLISECOND),
+    ] {
+        let (mut pair, port) = connect_pair();
+        pair.send_to(1, 1, 100);
+        let mut queued = Vec::new();
+        pair.run_with(50 * MILLISECOND, |packet| {
+            queued.push(packet);
+            Vec::new()
+        });
+        for packet in &queued {
+            pair.engines[1].handle_packet(pair.now, packet, true);
+        }
+        pair.run(idle_ns);
+        pair.send_to(1, 2, 100);
+        pair.run_with(recovery_ns, drop_flow(port));
+        assert_eq!(pair.list_confirmed_tags(), [1, 2], "idle_ns = {idle_ns}");
+    }
 }
 
 #[test]
