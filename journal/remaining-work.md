@@ -7,7 +7,6 @@ The [known issues](../README.md#known-issues) list the open bugs with their test
 | Remainder | Evidence |
 | --- | --- |
 | `test_block_of_a_full_mesh[after_a_pause]` took 1.27 s to fall back | Both cases, once, at a low priority on saturated cores; 0.2 s on idle ones |
-| A killed client's successor that binds during its daemon's drain holds that drain for about 5 s, if another client of that daemon sends to it | The successor waits for the next daemon, and the drain for its answer, as [documented](../docs/daemon.md) for any silent peer. Without a successor the drain takes 1.2 s, and with only remote senders 0.06 s |
 | The history check's `proxy_drains` reports RPCs that fail while all four targets restart at once | A gap in its rule; [seed 51](history-check-results.md#the-final-code) |
 | Three checker tests [still need a core within milliseconds](bugs/intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
 | Sends may be refused without a fault on starved cores | [Two history runs](history-check-results.md#the-final-code) beside a build. Three `bench` tests at a load average of 89 on 32 cores, before [the rule on slowdowns](admission.md#a-slowdown-is-a-fault-first). Not repeated since |

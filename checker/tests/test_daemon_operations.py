@@ -1,5 +1,6 @@
 """What an operator does to `tframe daemon`, and sees of it."""
 
+import os
 import re
 import signal
 import socket
@@ -14,10 +15,11 @@ from test_host_policy import set_firewall_rule
 
 from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import INTERFACE_VERSION, Daemon, RawClient, ReattachingRecord
-from tframe_checker.known_issues import require_promise
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.load import Load, by_address, by_name, mix_lengths
 from tframe_checker.network import PORT, Host
+from tframe_checker.process import split_cores
 from tframe_checker.record import CONFIRMED_FRAMED
 
 METRICS_PORT = 9400
@@ -52,6 +54,35 @@ def test_descriptor_that_blocks_when_closed_delays_no_other_client(lab: Lab) -> 
     lab.cluster.run_for(0.1)
     lab.connect_pair(pair)
     lab.cluster.check_promises()
+
+
+@pytest.mark.full
+@expect_failure("restart-with-400-clients-fails-calls", is_race=True)
+def test_restart_of_a_daemon_with_400_clients_on_two_cores_fails_no_send(lab: Lab) -> None:
+    cluster, network = lab.cluster, lab.create_network()
+    cluster.record = ReattachingRecord()
+    daemon, server = Daemon(lab, network.hosts[0]), cluster.start_process("server", network.hosts[1])
+    clients = [daemon.spawn_client(f"client{index}", PORT + index) for index in range(400)]
+    cluster.wait_for_ready(*clients)
+
+    def restrict_cores(process_id: int) -> None:
+        for thread_id in os.listdir(f"/proc/{process_id}/task"):
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread_id), split_cores(2)[0])
+
+    for process in (daemon, *clients):
+        restrict_cores(process.child.pid)
+    loads = [cluster.add_load(Load(client, [by_address(server)], 5)) for client in clients]
+    cluster.run_for(3)
+    daemon.child.terminate()
+    cluster.wait_until(lambda: daemon.child.poll() == 0, 60, "exit of the daemon")
+    daemon.start()
+    restrict_cores(daemon.child.pid)
+    cluster.run_for(10)
+    cluster.check_promises(allow_failures=True)
+    outcomes = [cluster.record.outcomes[index] for load in loads for index in load.indices]
+    failure_count = sum(outcome.event != "confirmed" for outcome in outcomes)
+    require_promise(failure_count == 0, f"{failure_count} of {len(outcomes)} sends have failed")
 
 
 @pytest.mark.parametrize("device", ["packet", "dpdk"])

@@ -259,6 +259,43 @@ fn reloads_and_their_errors_reach_the_daemon_without_a_poll() {
 }
 
 #[test]
+fn call_that_is_awaited_without_a_daemon_passes_later_replies() {
+    const REPLY_BYTES: usize = 300_000;
+    let mut host = Host::start();
+    let mut config = host.create_config();
+    config.limits.max_message_bytes = REPLY_BYTES;
+    config.limits.receive_long_bytes = 4 * REPLY_BYTES;
+    let client = Endpoint::bind(ADDRESS, &config).unwrap();
+    let (client, server) = (client.with_timeout(6 * TIMEOUT), bind_embedded_endpoint());
+    let start_call = |request: &[u8]| client.call(server.get_info().address, request).unwrap();
+    let answer = |request| server.reply(&request, &vec![7; REPLY_BYTES][..]).unwrap();
+    // Unread replies make the memory scarce, so that the first poll of a call reports it as awaited.
+    let _unread_calls = [(); 3].map(|()| {
+        let call = start_call(b"");
+        answer(server.recv_timeout(TIMEOUT).unwrap())
+            .wait()
+            .unwrap();
+        call
+    });
+    let open_call = start_call(b"");
+    let _open_request = server.recv_timeout(TIMEOUT).unwrap();
+    host.daemon = None;
+    open_call.wait().unwrap_err();
+    let mut awaited_call = start_call(b"awaited");
+    let _later_calls = [(); 4].map(|()| start_call(b""));
+    assert!(!is_future_ready(&mut awaited_call));
+    let waiter = std::thread::spawn(move || awaited_call.wait());
+    host.restart_daemon();
+    let requests = (0..5).map(|_| server.recv_timeout(TIMEOUT).unwrap());
+    let (mut awaited, later): (Vec<_>, Vec<_>) = requests.partition(|each| each.data == "awaited");
+    for receipt in Vec::from_iter(later.into_iter().map(answer)) {
+        receipt.wait().unwrap();
+    }
+    answer(awaited.remove(0)).wait().unwrap();
+    assert_eq!(waiter.join().unwrap().unwrap().len(), REPLY_BYTES);
+}
+
+#[test]
 fn receipt_waits_for_the_dequeue_of_an_application_that_polls_rarely() {
     let host = Host::start();
     let (sender, mut receiver) = (host.bind_endpoint(), host.bind_poller());
@@ -498,6 +535,34 @@ fn long_call_of_one_client_fails_no_send_of_another_during_a_drain() {
     let message = peer.recv_timeout(Duration::from_secs(1));
     host.daemon = None;
     message.expect("the send waits for the call of another client");
+}
+
+/// See journal/bugs/drain-waits-for-unattached-client.md.
+#[test]
+#[should_panic(expected = "the drain waits for an endpoint that waits for the next daemon")]
+fn bind_that_begins_during_a_drain_reaches_the_next_daemon() {
+    let mut host = Host::start();
+    let (sender, config) = (host.bind_endpoint(), host.create_config());
+    // No other test uses this IP address.
+    let address = std::net::SocketAddr::from(([127, 77, 0, 4], 7000));
+    host.daemon.as_mut().unwrap().prepare_drain(6 * TIMEOUT);
+    let binder = std::thread::spawn(move || Endpoint::bind(address, &config));
+    wait_until("listener", || std::net::TcpStream::connect(address).is_ok());
+    let _receipt = sender.send(address, b"").unwrap();
+    wait_until("dial", || {
+        !sender.get_status().peers.is_empty() || binder.is_finished()
+    });
+    let daemon = host.daemon.as_mut().unwrap();
+    daemon.begin_drain(6 * TIMEOUT);
+    wait_until("end of the drain", || {
+        !daemon.has_clients() || binder.is_finished()
+    });
+    let has_given_up = binder.is_finished();
+    host.restart_daemon();
+    assert!(
+        !has_given_up,
+        "the drain waits for an endpoint that waits for the next daemon"
+    );
 }
 
 /// See journal/bugs/slow-reader-stalls-daemon-drain.md.
