@@ -303,6 +303,10 @@ def test_private_key_goes_only_to_a_daemon_that_owns_its_directory(lab: Lab, aut
     shutil.chown(directory, "nobody")
     result = run_tframe(lab, host, arguments, config)
     assert result.returncode == 0, result.stderr
+    link_path = authority.directory / "link.sock"
+    link_path.symlink_to(socket_path)
+    result = run_tframe(lab, host, arguments, config.replace(str(socket_path), str(link_path)))
+    assert "does not get tls.private_key" in result.stderr
 
 
 @pytest.mark.parametrize(("mode", "is_accepted"), [(0o1777, False), (0o755, True)])

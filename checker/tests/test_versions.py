@@ -15,7 +15,9 @@ from tframe_checker.raw_session import OFFER, PADDING, VERSION, RawSession, enco
 from tframe_checker.record import Ownership
 
 # The first record of a responder of each version.
-FIRST_RECORDS = {1: bytes([PADDING])} | {version: encode_offer(version) for version in (2, 3, 4, 5, VERSION + 1)}
+FIRST_RECORDS = {1: bytes([PADDING])} | {
+    version: encode_offer(version) for version in (2, 3, 4, 5, VERSION + 1)
+}
 
 
 @pytest.mark.parametrize("version", FIRST_RECORDS)

@@ -112,6 +112,7 @@ pub fn start_writer() {
                     continue;
                 };
                 queue.is_writing = true;
+                QUEUE_CHANGED.notify_all();
                 drop(queue);
                 _ = io::stderr().write_all(&line);
                 queue = lock_queue();
@@ -126,12 +127,14 @@ pub fn take_lines(output: &mut Vec<u8>) {
     output.extend(std::iter::from_fn(|| queue.pop_line()).flatten());
 }
 
-/// Waits until the queued lines are written, or for [`FLUSH_TIMEOUT`].
+/// Waits until the queued lines are written, or for [`FLUSH_TIMEOUT`] after the writer has begun.
 pub fn flush_lines() {
-    let queue = lock_queue();
+    let mut queue = lock_queue();
     if !queue.is_empty() {
         start_writer();
     }
+    queue = (QUEUE_CHANGED.wait_while(queue, |queue| !queue.is_writing && !queue.is_empty()))
+        .expect("no holder of the lock panics");
     drop(
         QUEUE_CHANGED.wait_timeout_while(queue, FLUSH_TIMEOUT, |queue| {
             queue.is_writing || !queue.is_empty()

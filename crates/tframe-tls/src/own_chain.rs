@@ -39,7 +39,7 @@ impl OwnChains {
         Ok(Self { leaves, issuers })
     }
 
-    /// Returns the valid chain that expires last, among those with the principal of the first valid
+    /// Returns the valid chain whose leaf expires last, among those with the principal of the first valid
     /// one. Without a valid one, it returns the first leaf's error.
     pub fn select_chain(
         &self,
@@ -54,7 +54,7 @@ impl OwnChains {
             let is_better = match (&best, &next) {
                 (Ok(best), Ok(next)) => {
                     next.get_principal() == best.get_principal()
-                        && next.get_valid_until() > best.get_valid_until()
+                        && read_leaf_end(next) > read_leaf_end(best)
                 }
                 _ => next.is_ok(),
             };
@@ -71,4 +71,10 @@ impl OwnChains {
             .filter(|&start| start > now.as_secs())
             .min()
     }
+}
+
+/// The chains share their issuers, so the earliest expiry of a chain can be that of an unused one.
+fn read_leaf_end(chain: &PeerCertificate) -> Option<i64> {
+    let leaf = parse_certificate(&chain.chain[0]).ok()?;
+    Some(leaf.validity().not_after.timestamp())
 }

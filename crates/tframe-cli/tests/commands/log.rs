@@ -1,8 +1,9 @@
 //! Warnings while the reader of standard error has stopped.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Read};
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -29,6 +30,24 @@ fn cause_warning(address: &str, options: &str) {
     let (output, _) = run_command(&format!("{ping} --tcp-only"), 1);
     assert!(output.contains("unauthenticated"), "{output}");
     run_command(&format!("{ping} {options}"), 0);
+}
+
+/// Returns both ends, and the number of bytes between them.
+fn create_full_pipe() -> (PipeReader, PipeWriter, usize) {
+    let (reader, writer) = std::io::pipe().unwrap();
+    let capacity = rustix::pipe::fcntl_getpipe_size(&writer).unwrap();
+    assert_eq!(rustix::io::write(&writer, &vec![0; capacity]), Ok(capacity));
+    (reader, writer, capacity)
+}
+
+#[test]
+fn failed_command_exits_although_standard_error_is_full() {
+    let (_reader, writer, _) = create_full_pipe();
+    let mut command = create_command("pipe --bind 127.0.0.1:0 --config /nonexistent");
+    let mut child = command.stderr(writer).spawn().unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(child.wait().unwrap().code()));
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(30)), Ok(Some(1)));
 }
 
 #[test]
@@ -69,10 +88,7 @@ fn full_standard_error_blocks_neither_the_engine_nor_the_exit() {
     }
     let (options, _directory) = create_tls_options();
     for reads_log in [true, false] {
-        let (log_reader, log_writer) = std::io::pipe().unwrap();
-        let capacity = rustix::pipe::fcntl_getpipe_size(&log_writer).unwrap();
-        let written_bytes = rustix::io::write(&log_writer, &vec![0; capacity]);
-        assert_eq!(written_bytes, Ok(capacity));
+        let (log_reader, log_writer, capacity) = create_full_pipe();
         let mut command = create_command(&format!("pipe --bind 127.0.0.1:0 {options}"));
         command.stderr(Stdio::from(log_writer));
         let receiver = Pipe::spawn(command);

@@ -102,6 +102,24 @@ fn expiry_of_an_unused_certificate_is_not_that_of_the_chain() {
 }
 
 #[test]
+fn appended_chain_outlasts_a_leaf_that_expires_with_its_intermediate() {
+    let (root, key) = (Authority::new("root"), rcgen::KeyPair::generate().unwrap());
+    let [mut texts, renewal] = [2035, 2045].map(|end_year| {
+        let mut parameters = crate::support::describe_leaf(&[SEARCH]);
+        parameters.not_after = rcgen::date_time_ymd(end_year, 1, 1);
+        (root.create_intermediate(end_year)).issue_with(&parameters, &key)
+    });
+    texts.certificate += &renewal.certificate;
+    let (config, clock) = (TlsConfig::new("", "", ""), Clock::new(2031));
+    let authenticator = TlsAuthenticator::new(&config, texts.build_sources(), clock.clone());
+    let reloader = Reloader::new(authenticator.unwrap(), ReloadSource::Submissions);
+    clock.set_seconds(get_time(2036).as_secs());
+    reloader.poll();
+    let (credentials, _) = reloader.get_authenticator().get_credentials();
+    assert_eq!(credentials.get_valid_until(), get_time(2045));
+}
+
+#[test]
 fn appended_renewal_is_adopted_when_it_begins() {
     let (authority, key) = (Authority::new("root"), rcgen::KeyPair::generate().unwrap());
     let mut parameters = crate::support::describe_leaf(&[SEARCH]);

@@ -34,17 +34,26 @@ struct CredentialRecord {
 /// `path` while the daemon restarts.
 pub(super) fn check_key_recipient(socket: &ControlSocket, path: &Path) -> io::Result<()> {
     let (_, user) = tframe_io::get_peer_credentials(socket)?;
-    let directory = path.canonicalize()?.with_file_name("");
-    let metadata = directory.metadata()?;
+    // Whoever can write to this directory can also link `path` into one of their own.
+    let directory = std::path::absolute(path)?.with_file_name("");
     let cause = if has_unmapped_users() && user == read_overflow_user() {
         // All such users look the same, so only the directory's mode shows who can have listened.
-        if user == metadata.uid() && metadata.mode() & 0o022 == 0 {
+        let is_exclusive = |directory: &Path| {
+            (directory.metadata()).map(|status| user == status.uid() && status.mode() & 0o022 == 0)
+        };
+        if is_exclusive(&directory)? && is_exclusive(&path.canonicalize()?.with_file_name(""))? {
             return Ok(());
         }
         format!(
             "a user outside this user namespace, and others than that user may be able to write to {directory:?}"
         )
-    } else if [0, rustix::process::geteuid().as_raw(), metadata.uid()].contains(&user) {
+    } else if [
+        0,
+        rustix::process::geteuid().as_raw(),
+        directory.metadata()?.uid(),
+    ]
+    .contains(&user)
+    {
         return Ok(());
     } else {
         format!("user {user}, which is not root, this user or the owner of {directory:?}")
