@@ -13,7 +13,7 @@ The rejected options below were rejected by reading the sources of `h2`, hyper a
 | A stream that the backend refuses | Undelivered. The balancer repeats a complete request, and otherwise the client gets REFUSED_STREAM | Replaying it in the proxy, which needs a copy of every request until its response |
 | How is a stopped backend found? | A SETTINGS frame after 0.2 s without input. Any input ends the silence | PING: gRPC servers close the connection for frequent ones. A test connection: a full accept queue would stop healthy connections |
 | What happens meanwhile? | New RPCs wait and keep their calls, so the balancer sees a silent replica. Refusals start after 20 s | Refusing at once: a client with one target would fail during any long pause of a single-threaded backend |
-| When does an attempt succeed? | Still at `Accepted`, which now waits until the service is ready, for up to 6 s | At the response's head: [one long poll](replica-set.md) would make its replica look silent, and a replica that gets no calls never stops looking so |
+| When does an attempt succeed? | Still at `Accepted`, which now waits until the service is ready, for up to 6 s. A later `UNAVAILABLE` still excludes the replica | At the response's head: [one long poll](replica-set.md) would make its replica look silent, and a replica that gets no calls never stops looking so |
 | A failure within a response message | The incomplete message is held back and dropped | A reset: only REFUSED_STREAM means `UNAVAILABLE`, and clients repeat the RPC after it. Closing the client's connection fails its other RPCs |
 | When has a request's frame been read? | When its reader drops it or asks for the next | Only at its drop: a handler that collects a body would deadlock at the window. Only at the next poll: a handler that reads one message would count for ever |
 
@@ -36,4 +36,4 @@ A client's first RPC also waits for its backend connection, and a response messa
 ## What remains
 
 - A request that is in the backend's socket when it pauses is executed later, as over plain HTTP/2.
-- A replica whose handlers hang, or fail after 100 ms, while its HTTP/2 layer answers is not avoided by RPCs that are not idempotent. From outside, they are long polls.
+- A replica whose handlers hang while its HTTP/2 layer answers is not avoided by RPCs that are not idempotent. From outside, they are long polls.

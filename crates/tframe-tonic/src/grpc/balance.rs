@@ -1,12 +1,16 @@
 //! The attempts of an RPC at the replicas of a `ReplicaSet`. See `journal/replica-set.md`.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tframe::{AttemptError, Delivery, Failure, FailureReason, ReplicaSet};
 use tokio::time::Instant;
 use tonic::Code;
 
-use super::client::{Answer, compute_call_timeout, decode_answer, wait_for_head};
+use super::body::BodySource;
+use super::client::{
+    Answer, compute_call_timeout, continue_on_stream, decode_answer, wait_for_head,
+};
 use crate::StreamError;
 use crate::open::{OpeningCall, OpeningMessage};
 use crate::transport::Shared;
@@ -16,7 +20,7 @@ use crate::wire::OpenKind;
 enum FailedAttempt {
     Error(StreamError),
     /// A server that fails at once would otherwise attract the load, as the fastest.
-    Unavailable(Box<Answer>),
+    Unavailable(Box<(Answer, SocketAddr)>),
 }
 
 impl From<Failure> for FailedAttempt {
@@ -47,28 +51,40 @@ impl AttemptError for FailedAttempt {
     }
 }
 
-/// Returns the first answer of a replica.
+/// Returns the response of a replica at its head. `source` is the rest of a request that `message` does not hold.
 pub async fn open_balanced_rpc(
     shared: &Arc<Shared>,
     replicas: &ReplicaSet,
-    message: OpeningMessage,
+    mut message: OpeningMessage,
+    source: Option<Box<BodySource>>,
     deadline: Option<Instant>,
 ) -> Result<Answer, StreamError> {
-    let run_round = async |message: &OpeningMessage| {
+    let mut may_repeat = true;
+    loop {
         let replicas = replicas.with_timeout(compute_call_timeout(shared, deadline));
-        run_attempts(shared, &replicas, message, deadline).await
-    };
-    match run_round(&message).await? {
-        Answer::Accepted(stream) if message.kind == OpenKind::CompleteRpc => {
-            match Box::pin(wait_for_head(stream, deadline)).await {
-                // The replica has accepted the RPC while it was waiting for its backend, and then refused it.
-                Err(error) if error.is_undelivered() => {
-                    Box::pin(run_round(&message.copy_with_new_key(&shared.openings))).await
-                }
-                result => result.map(Answer::Response),
+        let (stream, address) = match run_attempts(shared, &replicas, &message, deadline).await? {
+            (Answer::Accepted(stream), address) => (stream, address),
+            (answer, _) => return Ok(answer),
+        };
+        let record_outcome = |answer: &Answer| {
+            if is_unavailable(answer) {
+                replicas.record_failure(address);
             }
+        };
+        if source.is_some() {
+            drop(message);
+            let response = Box::pin(continue_on_stream(stream, source, deadline)).await;
+            return Ok(Answer::Response(response)).inspect(record_outcome);
         }
-        answer => Ok(answer),
+        // The request is kept, because a replica can still refuse it while it waits for its backend.
+        let result = Box::pin(wait_for_head(stream, deadline)).await;
+        let is_refused = result.as_ref().is_err_and(StreamError::is_undelivered);
+        let answer = Answer::Response(result.unwrap_or_else(|error| Err(error.into())));
+        record_outcome(&answer);
+        if !(is_refused && std::mem::take(&mut may_repeat)) {
+            return Ok(answer);
+        }
+        message = message.copy_with_new_key(&shared.openings);
     }
 }
 
@@ -79,7 +95,7 @@ async fn run_attempts(
     replicas: &ReplicaSet,
     message: &OpeningMessage,
     deadline: Option<Instant>,
-) -> Result<Answer, StreamError> {
+) -> Result<(Answer, SocketAddr), StreamError> {
     let waits_for_head = replicas.is_idempotent() && message.kind == OpenKind::CompleteRpc;
     let mut is_first = true;
     let result = replicas.run_attempts(|endpoint, address| {
@@ -105,8 +121,8 @@ async fn run_attempts(
                 answer => answer,
             };
             match is_unavailable(&answer) {
-                true => Err(FailedAttempt::Unavailable(answer.into())),
-                false => Ok(answer),
+                true => Err(FailedAttempt::Unavailable((answer, address).into())),
+                false => Ok((answer, address)),
             }
         }
     });
@@ -119,8 +135,10 @@ async fn run_attempts(
 
 /// Returns whether the response is only the status `UNAVAILABLE`, or an HTTP status that gRPC maps to it.
 fn is_unavailable(answer: &Answer) -> bool {
-    let Answer::Response(Ok(response)) = answer else {
-        return false;
+    let response = match answer {
+        Answer::Response(Ok(response)) => response,
+        Answer::Response(Err(status)) => return status.code() == Code::Unavailable,
+        Answer::Accepted(_) => return false,
     };
     match response.headers().get(tonic::Status::GRPC_STATUS) {
         Some(value) => Code::from_bytes(value.as_bytes()) == Code::Unavailable,

@@ -130,6 +130,7 @@ impl Channel {
     fn begin_rpc(
         &self,
         message: OpeningMessage,
+        source: &mut Option<Box<BodySource>>,
         deadline: Option<Instant>,
         is_idempotent: bool,
     ) -> Step {
@@ -149,11 +150,12 @@ impl Channel {
             }
             Target::Replicas(replicas) => {
                 let (shared, mut replicas) = (shared.clone(), replicas.clone());
+                let source = source.take();
                 if is_idempotent {
                     replicas = replicas.with_idempotent_calls();
                 }
                 return Step::Answering(Box::pin(async move {
-                    open_balanced_rpc(&shared, &replicas, message, deadline).await
+                    open_balanced_rpc(&shared, &replicas, message, source, deadline).await
                 }));
             }
         };
@@ -235,10 +237,10 @@ impl Service<Request<Body>> for Channel {
         match encode_request(&self.0.transport.shared, request) {
             Ok(EncodedRequest {
                 message,
-                source,
+                mut source,
                 deadline,
             }) => ResponseFuture {
-                step: self.begin_rpc(message, deadline, is_idempotent),
+                step: self.begin_rpc(message, &mut source, deadline, is_idempotent),
                 source,
                 deadline,
             },

@@ -217,6 +217,36 @@ async fn replica_that_returns_unavailable_is_avoided() {
 }
 
 #[tokio::test]
+async fn replica_that_returns_unavailable_after_accepting_an_rpc_is_avoided() {
+    for has_request_stream in [false, true] {
+        let mut fixture = Fixture::new().await;
+        let (_frames, body) = create_body();
+        let rpc = fixture.spawn_rpc(
+            WRITE_PATH,
+            if has_request_stream {
+                body
+            } else {
+                Body::empty()
+            },
+        );
+        let (failed_index, (_request, response)) = fixture.wait_for_request().await;
+        wait_until(|| fixture.pair.client.get_stream_count() == 1).await;
+        let start_time = Instant::now();
+        response.send(Status::unavailable("").into_http()).unwrap();
+        rpc.await.unwrap().unwrap();
+        // The open RPCs raise the cost of the other replica.
+        let mut exchanges = Vec::new();
+        for _ in 0..50 {
+            fixture.spawn_rpc(WRITE_PATH, Body::empty());
+            let (index, exchange) = fixture.wait_for_request().await;
+            assert!(index != failed_index || start_time.elapsed() >= Duration::from_millis(500));
+            exchanges.push(exchange);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn slow_idempotent_rpc_is_hedged_and_the_other_handler_dropped() {
     let mut fixture = Fixture::new().await;
     let rpc = fixture.spawn_rpc(READ_PATH, Body::new(Full::new("key".into())));

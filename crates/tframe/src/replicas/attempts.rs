@@ -189,6 +189,12 @@ impl ReplicaSet {
         }
     }
 
+    /// Avoids the replica at `address` as after a failed attempt. It is for a layer whose attempts in
+    /// [`run_attempts`](Self::run_attempts) succeed before their work has an outcome.
+    pub fn record_failure(&self, address: SocketAddr) {
+        self.shared.table.lock().add_failure(read_clock(), address);
+    }
+
     fn may_repeat(&self, failure: Failure) -> bool {
         use FailureReason::{Cancelled, Closed, Superseded, TooLarge};
         (self.is_idempotent || failure.delivery == Delivery::No)

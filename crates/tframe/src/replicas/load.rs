@@ -64,11 +64,15 @@ impl Load {
     fn add_outcome(&mut self, now: Nanos, elapsed_ns: Nanos, is_success: bool) {
         self.add_sample(now, elapsed_ns);
         (self.silent_since, self.overdue_count) = (now, 0);
-        match (is_success, self.exclusion) {
-            (true, _) => self.exclusion = None,
-            (false, None) => self.exclude(now, MIN_EXCLUSION_NS),
-            (false, Some(exclusion)) => self.exclude(now, exclusion.duration_ns),
+        match is_success {
+            true => self.exclusion = None,
+            false => self.add_failure(now),
         }
+    }
+
+    fn add_failure(&mut self, now: Nanos) {
+        let duration_ns = self.exclusion.map(|exclusion| exclusion.duration_ns);
+        self.exclude(now, duration_ns.unwrap_or(MIN_EXCLUSION_NS));
     }
 
     fn exclude(&mut self, now: Nanos, duration_ns: Nanos) {
@@ -138,6 +142,13 @@ impl LoadTable {
             self.replicas.push(Replica { address, load });
         }
         new_addresses
+    }
+
+    pub(super) fn add_failure(&self, now: Nanos, address: SocketAddr) {
+        if let Ok(index) = (self.replicas).binary_search_by_key(&address, |replica| replica.address)
+        {
+            self.replicas[index].load.lock().add_failure(now);
+        }
     }
 
     pub(super) fn list_addresses(&self) -> Vec<SocketAddr> {
