@@ -34,6 +34,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [One ordering rule for cancellations](cancellation-order.md)
 - [Deadlines and overload](overload.md)
 - [One admission rule](admission.md)
+- [An admission rule that does not measure what it throttles](admission-without-feedback.md)
 - [Promises on load that were narrowed](promise-limits-load.md)
 - [`pipe`: delivery to a reader that may block](pipe-output.md)
 

@@ -1,5 +1,7 @@
 # One admission rule
 
+The way in which it starts and ends refusals [has since been replaced](admission-without-feedback.md).
+
 ## The problem
 
 Each queue had its own rules: the sender's records, its segmented messages and each receive queue measured a service rate, chose between oldest and newest first, and

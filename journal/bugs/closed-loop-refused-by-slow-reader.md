@@ -1,4 +1,4 @@
-# A closed loop is refused when its reader is short of CPU (fixed)
+# A closed loop that opens its calls gradually is refused (open)
 
 **Found by** `test_one_flow_carries_mixed_messages_without_invalid_packets` in `checker/run full`, which failed 20 of 52 runs beside other tests. With at most 2,000 open messages and 30 s timeouts, up to 5% failed
 as `backpressure`, with delivery `no`.
@@ -19,4 +19,7 @@ work, so the promise demands a refusal. The checker's test last failed 2 of its 
 
 An application that limits its own concurrency can use `send_when_ready`, `call_when_ready` or `create_client`, which are exempt from this rule. They can [still be shed](closed-loop-of-long-calls-is-shed.md).
 
-**Resolution.** Under [one admission rule](../admission.md) the timeout states how long a message may wait. With 30 s, refusals start at 750 ms of work, so the checker's test is an ordinary one. With the default timeout the refusal remains, as documented behaviour: `closed_loop_that_reaches_its_limit_slowly_is_refused_only_beyond_a_fortieth_of_its_timeout`.
+**What remains.** Under [one admission rule](../admission.md) the timeout states how long a message may wait. With 30 s, refusals start at 750 ms of work, so the checker's test is an ordinary one. With the default timeout the refusal remains, unless the loop opens around a pause, as it does on starved cores.
+[No rule can end it](../admission-without-feedback.md#what-no-rule-can-do) and keep the promise of 125 ms.
+
+**Test.** `closed_loop_that_reaches_its_limit_slowly_is_not_refused` is expected to fail.

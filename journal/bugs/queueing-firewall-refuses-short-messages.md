@@ -38,6 +38,6 @@ Opening a short-only flow sooner, ending the back-off at a needless probe, and i
 
 **Cost.** In that state, repairs of long data are not paced and have the short class's priority. They are bounded by the loss window. A flow sends more pure ACKs after a timeout.
 
-**Test.** `interleaved_classes_behind_such_a_firewall_are_repaired_in_order` and `priority_before_a_firewall_with_a_short_queue_refuses_no_message`. `loss_before_a_queueing_firewall_rarely_refuses_a_message` bounds the
-rest. Since a peer on an empty path [keeps its slack](../steady-state-latency.md), seeds 1 to 12 refuse nothing, nor does 0.5% loss in seed 1. An earlier form of that change refused 469 sends in one of eight seeds,
+**Test.** `interleaved_classes_behind_such_a_firewall_are_repaired_in_order` and `priority_before_a_firewall_with_a_short_queue_refuses_no_message`. `loss_before_a_queueing_firewall_refuses_no_message` covers
+seeds 1 to 4. Since a peer on an empty path [keeps its slack](../steady-state-latency.md), seeds 1 to 12 refuse nothing, nor does 0.5% loss in seed 1. An earlier form of that change refused 469 sends in one of eight seeds,
 against 4,238 and 11,366 in two without it. So the issue is rarer and not closed, [remaining-work.md](../remaining-work.md) lists it, and no seed is known that would make an expected failure.

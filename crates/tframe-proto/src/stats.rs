@@ -36,6 +36,10 @@ define_counters! {
     messages_refused,
     /// Sends that an engine refused because they would have waited too long for their peer.
     refused_queue_delay,
+    /// Of those, the ones that started an overload because the demand had exceeded the peer's capacity.
+    overloads_by_growth,
+    /// Of those, the ones that started an overload because messages were about to expire in a queue.
+    overloads_by_expiry,
     /// Sends that an engine refused at short_messages_per_peer or short_messages.
     refused_short_limit,
     /// Sends that an engine refused at long_bytes_per_peer or long_bytes.

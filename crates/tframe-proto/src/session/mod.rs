@@ -37,6 +37,7 @@ mod tag_index;
 mod transfers;
 mod waiting;
 
+pub use admission::SenderState;
 pub use awaited::{AwaitedRequests, MAX_AWAIT_LEVEL, compute_margin};
 pub use backlog::{Backlog, QueueTimes, TransferTime};
 pub use budget::{Charge, Purpose, ReceiveBudget, Reservation, SendBudget, Usage};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::admission::Admission;
 use super::budget::Charge;
 use super::lease::Lease;
 use super::long_message::LongMessage;
@@ -216,8 +217,16 @@ pub struct Outgoing {
     pub(super) is_carried_over: bool,
     /// Whether the current session has been told of this long message.
     pub(super) is_announced: bool,
-    /// Whether it is in the queue that `Admission` measures.
-    pub(super) is_counted: bool,
+    pub(super) admission_class: AdmissionClass,
+}
+
+/// Which of its session's instances of `Admission` counts a message.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum AdmissionClass {
+    #[default]
+    Uncounted,
+    Short,
+    Long,
 }
 
 impl Outgoing {
@@ -262,6 +271,17 @@ impl Outgoing {
     /// Returns whether no incarnation has seen any part of the message, so that any may get it.
     pub fn is_unseen(&self, records: &RecordStore) -> bool {
         !self.is_announced && self.get_delivery(records) == Delivery::No
+    }
+
+    /// Removes the message from the `short` or the `long` ones that wait for a receipt.
+    #[inline(always)]
+    pub(super) fn record_receipt(&mut self, now: Nanos, [short, long]: [&mut Admission; 2]) {
+        let latency_ns = now.saturating_sub(self.submission.accepted_at);
+        match std::mem::take(&mut self.admission_class) {
+            AdmissionClass::Uncounted => {}
+            AdmissionClass::Short => short.confirm_message(latency_ns),
+            AdmissionClass::Long => long.confirm_message(latency_ns),
+        }
     }
 
     /// Releases the body, which the caller must then replace or drop.

@@ -169,15 +169,13 @@ mod tests {
 
     /// See `journal/bugs/queueing-firewall-refuses-short-messages.md`.
     #[test]
-    fn loss_before_a_queueing_firewall_rarely_refuses_a_message() {
-        let undelivered_count: u64 = iproduct!(1..=4, [3, 64], [1, 2])
-            .map(|(seed, queue_length, flow_count)| {
-                count_undelivered(queue_length, "loss", flow_count, seed)
-            })
-            .sum();
-        assert!(
-            undelivered_count <= 32_000,
-            "{undelivered_count} undelivered messages exceed the known issue"
-        );
+    fn loss_before_a_queueing_firewall_refuses_no_message() {
+        for (seed, queue_length, flow_count) in iproduct!(1..=4, [3, 64], [1, 2]) {
+            assert_eq!(
+                count_undelivered(queue_length, "loss", flow_count, seed),
+                0,
+                "seed = {seed}, queue_length = {queue_length}, flow_count = {flow_count}"
+            );
+        }
     }
 }

@@ -221,7 +221,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "journal/bugs/engine-overload-waits-long.md")]
     fn engine_with_199_peers_at_1_6_times_its_capacity_keeps_the_wait_short() {
         let mut options = ScenarioOptions {
             seed: 1,

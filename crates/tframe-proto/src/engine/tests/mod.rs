@@ -1,5 +1,6 @@
 //! Two engines joined by a lossless wire. The fault simulator in `tframe-lab` covers networks.
 
+mod admission;
 mod awaited_calls;
 mod cancellation;
 mod cancellation_order;

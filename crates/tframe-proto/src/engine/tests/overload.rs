@@ -300,18 +300,30 @@ fn pauses_closed_loops_and_waiting_senders_are_not_refused() {
     );
 }
 
-/// The sender never has more than 2,000 open messages, which the reader takes in 0.2 s.
+/// Returns the refusals of a sender that gradually opens up to 2,000 messages, which the reader takes in 0.2 s.
+fn count_refusals_of_gradual_closed_loop(timeout_ns: Nanos) -> u64 {
+    let reader = SlowReader {
+        timeout_ns,
+        ..SlowReader::default()
+    };
+    let (refused_count, _) =
+        reader.run(|step, open_count| (step / 3).min(2000).saturating_sub(open_count).min(2));
+    refused_count
+}
+
 #[test]
-fn closed_loop_that_reaches_its_limit_slowly_is_refused_only_beyond_a_fortieth_of_its_timeout() {
-    for (timeout_ns, is_refused) in [(5 * SECOND, true), (10 * SECOND, false)] {
-        let reader = SlowReader {
-            timeout_ns,
-            ..SlowReader::default()
-        };
-        let (refused_count, _) =
-            reader.run(|step, open_count| (step / 3).min(2000).saturating_sub(open_count).min(2));
-        assert_eq!(refused_count > 0, is_refused, "timeout_ns = {timeout_ns}");
-    }
+#[should_panic(expected = "journal/bugs/closed-loop-refused-by-slow-reader.md")]
+fn closed_loop_that_reaches_its_limit_slowly_is_not_refused() {
+    assert_eq!(
+        count_refusals_of_gradual_closed_loop(5 * SECOND),
+        0,
+        "journal/bugs/closed-loop-refused-by-slow-reader.md"
+    );
+}
+
+#[test]
+fn closed_loop_within_a_fortieth_of_its_timeout_is_not_refused() {
+    assert_eq!(count_refusals_of_gradual_closed_loop(10 * SECOND), 0);
 }
 
 #[test]
