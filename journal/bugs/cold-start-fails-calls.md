@@ -31,4 +31,9 @@ that follows the handshakes' duration was not tried. A prototype with a cheaper 
 
 That is 10 to 13 framed packets per call. The profile is flat: framed sends take 26% of the busy time, raw sends 11%, and `connect`, stream writes, `ppoll` and page faults 4 to 5% each.
 
+With [checks that wait for a late peer](flow-pings-saturate-busy-host.md), the flow pings of one run fell from 2,954 to 366, and its failed calls from 67 of 46,166 to none of 44,713. The cores stay saturated, at 0.5 ms per call.
+
+Two harsher starts still collapse. With 300 clients and their server on one core, 34 to 168 first messages are confirmed in 21 s. The server gets one process's share of the core, and the clients spend the rest on retransmissions and pings, whose intervals stop growing at about 100 ms.
+With a forwarder in user space between the 200 endpoints, 99% of the calls failed in one run. Dial slots that end only at a dial's completion would help neither, because no endpoint there has 32 dials.
+
 **Test.** That test saturates three cores, so only `checker/run full` and `benchmark` run it.

@@ -1,6 +1,7 @@
 //! Dials, successions and fallbacks over long round trips.
 
 use tframe_proto::{Nanos, PathKind};
+use tframe_tls::{Cipher, Issuer, KeyType};
 
 use crate::framed_network::FramedNetwork;
 use crate::network::{MILLISECOND, Outcome, SECOND};
@@ -42,11 +43,17 @@ fn send_after_restart(rtt_ms: u64) -> Outcome {
     network.drain_process(SERVER, 5 * SECOND);
     network.start_process("server", SERVER_HOST, |_| {});
     network.run_for(2 * SECOND);
-    send_message(&mut network)
+    send_message(&mut network)?;
+    network.run_for(5 * SECOND);
+    let peers = network.processes[CLIENT].engine.list_peers();
+    assert!(
+        peers.iter().any(|peer| peer.path == Some(PathKind::Framed)),
+        "rtt_ms = {rtt_ms}"
+    );
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/distant-successor-is-never-accepted.md")]
 fn restarted_server_is_accepted_at_a_round_trip_of_180_ms() {
     assert_eq!(send_after_restart(100), Ok(()));
     assert_eq!(
@@ -54,10 +61,12 @@ fn restarted_server_is_accepted_at_a_round_trip_of_180_ms() {
         Ok(()),
         "see journal/bugs/distant-successor-is-never-accepted.md"
     );
+    for rtt_ms in (110..=290).step_by(10) {
+        assert_eq!(send_after_restart(rtt_ms), Ok(()), "rtt_ms = {rtt_ms}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/dials-time-out-within-lease.md")]
 fn first_dial_completes_at_a_round_trip_within_the_lease() {
     assert_eq!(send_message(&mut start_pair(450, MAX_LEASE_MS)), Ok(()));
     for rtt_ms in [700, 1000, 1800] {
@@ -69,6 +78,29 @@ fn first_dial_completes_at_a_round_trip_within_the_lease() {
     }
 }
 
+#[test]
+fn tls_handshake_completes_at_a_round_trip_within_the_lease() {
+    let authenticator = Issuer::new(KeyType::Ed25519).create_fleet_authenticator(Cipher::Aes128Gcm);
+    for rtt_ms in (100..MAX_LEASE_MS).step_by(200) {
+        let mut network = FramedNetwork::new(rtt_ms * MILLISECOND);
+        for host in [1, SERVER_HOST] {
+            network.start_process("", host, |config| {
+                config.lease_ns = MAX_LEASE_MS * MILLISECOND;
+                config.authenticator = Some(authenticator.clone());
+            });
+        }
+        assert_eq!(send_message(&mut network), Ok(()), "rtt_ms = {rtt_ms}");
+        network.run_for(30 * SECOND);
+        assert_eq!(
+            get_path(&network),
+            Some(PathKind::Framed),
+            "rtt_ms = {rtt_ms}"
+        );
+        let counters = network.processes[CLIENT].engine.get_counters();
+        assert_eq!(counters.paths_opened, 1, "rtt_ms = {rtt_ms}");
+    }
+}
+
 fn send_after_round_trip_increase(rtt_ms: u64) -> Outcome {
     let mut network = start_connected_pair(1, MAX_LEASE_MS);
     network.rtt_ns = rtt_ms * MILLISECOND;
@@ -76,7 +108,6 @@ fn send_after_round_trip_increase(rtt_ms: u64) -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/dials-time-out-within-lease.md")]
 fn pair_survives_a_sudden_round_trip_within_the_lease() {
     assert_eq!(send_after_round_trip_increase(250), Ok(()));
     for rtt_ms in [450, 1000, 1800] {

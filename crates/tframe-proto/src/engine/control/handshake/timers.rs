@@ -10,7 +10,7 @@ use crate::event::SubflowId;
 use crate::path::PathLoss;
 use crate::timeouts::{
     HANDSHAKE_TIMEOUT_NS, MAX_HANDSHAKE_PING_NS, MAX_STALL_CHECK_NS, MIN_HANDSHAKE_PING_NS,
-    MIN_RESPONSIVE_NS, OFFER_PING_DELAY_NS, OFFER_TIMEOUT_NS,
+    MIN_RESPONSIVE_NS, OFFER_PING_DELAY_NS, OFFER_TIMEOUT_NS, compute_rtt_allowance,
 };
 
 /// For how long an offer is awaited while pings run.
@@ -146,8 +146,14 @@ impl Engine {
         self.group.lock_directory().delays.is_slow(now)
     }
 
-    /// Returns the next deadline of `dial` if the delays of other connections explain its timeout.
+    /// Returns the next deadline of `dial` if its own round trip or the delays of other connections explain
+    /// its timeout.
     fn extend_for_delay(&self, now: Nanos, dial: &OverdueDial) -> Option<Nanos> {
+        let deadline =
+            dial.since + 2 * dial.rtt_ns.min(compute_rtt_allowance(self.config.lease_ns));
+        if now < deadline {
+            return Some(deadline);
+        }
         let delays = &self.group.lock_directory().delays;
         let deadline = delays.get_extended_deadline(now, dial.since)?;
         Some(deadline.min(dial.opened_at + HANDSHAKE_TIMEOUT_NS)).filter(|&deadline| now < deadline)
