@@ -13,7 +13,8 @@ import pytest
 
 from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
-from tframe_checker.network import Network
+from tframe_checker.load import by_address
+from tframe_checker.network import SYN_ONLY, Network
 from tframe_checker.process import build_affinity_wrapper, split_cores
 
 LINK_SHAPER = "root tbf rate 2mbit burst 3k limit 150000"
@@ -111,3 +112,23 @@ def test_start_of_a_load_at_15_gbps_refuses_no_send(lab: Lab, binary: Path) -> N
     reports = [json.loads(subprocess.check_output([binary, *arguments.split(), "--json"])) for _ in range(3)]
     lab.figures["refused"] = refused_count = sum(report["messages"]["refused"] for report in reports)
     require_promise(refused_count == 0, f"{refused_count} sends were refused")
+
+
+@pytest.mark.full
+@expect_failure("syn-limit-fails-first-sends", is_race=True)
+@pytest.mark.parametrize("config", ["", "tcp_only = true\n"], ids=["framed", "tcp_only"])
+def test_60_pairs_connect_behind_a_limit_of_20_syns_per_second(lab: Lab, config: str) -> None:
+    """The limit passes one SYN per pair in 3 s, and the sends have 5 s."""
+    network, cluster = lab.create_network(), lab.cluster
+    server = cluster.start_process("server", network.hosts[0], config=config)
+    clients = [
+        cluster.spawn_process(f"client{port}", network.hosts[1], port=port, config=config)
+        for port in range(8000, 8060)
+    ]
+    cluster.wait_for_ready(*clients)
+    network.set_rules("syn_rate", f"{SYN_ONLY} limit rate over 20/second counter name hits drop")
+    indices = cluster.send_all([(client, by_address(server)) for client in clients], 5000)
+    failed_count = sum(cluster.wait_for_outcome(index)[0] != "confirmed" for index in indices)
+    lab.figures.update(failed=failed_count, dropped_syns=network.get_hit_count("syn_rate"))
+    cluster.check_promises(allow_failures=True)
+    require_promise(failed_count == 0, f"{failed_count} of {len(indices)} sends failed")
