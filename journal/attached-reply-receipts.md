@@ -36,3 +36,12 @@ An unconfirmed reply counts as open work until its call's deadline. Otherwise a 
 - The 200 ms for a copy are deleted. A reply whose copy has not ended at the timeout fails, as one in transit does.
 - The 50 ms after a pause stay. They let the daemon supply a more exact outcome, and no promise depends on them.
 - A slow `Poller` [polls between its events](bugs/attached-poller-silent-between-events.md), so its queue does not stay full.
+
+## Cost and check
+
+Three alternated runs of `tframe rate --device dpdk --duration-ms 700 --peers 200 --daemon-clients 1` on four cores of a busy
+machine gave 752, 864 and 873 thousand calls a second before, and 745, 867 and 876 after. The second build has other fixes too. Long
+replies and an attached server were not measured.
+
+The history check ran `daemons`, `streams`, `path_changes` and `proxy_drains` once each, without its two excuses: 6.4 million sends,
+459 faults and no violation.
