@@ -70,8 +70,8 @@ def test_restart_of_a_daemon_with_400_clients_on_two_cores_fails_no_send(lab: La
             with suppress(ProcessLookupError):
                 os.sched_setaffinity(int(thread_id), split_cores(2)[0])
 
-    for process in (daemon, *clients):
-        restrict_cores(process.child.pid)
+    for child in (daemon.child, *(client.child for client in clients)):
+        restrict_cores(child.pid)
     loads = [cluster.add_load(Load(client, [by_address(server)], 5)) for client in clients]
     cluster.run_for(3)
     daemon.child.terminate()
