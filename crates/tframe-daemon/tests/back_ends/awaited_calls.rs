@@ -1,5 +1,8 @@
 //! Calls whose replies exceed the budgets of both sides. See `journal/awaited-calls.md`.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::task::Wake;
 use std::thread;
 
 use futures_util::future::join_all;
@@ -17,6 +20,7 @@ test_back_ends!(
     one_way_message_passes_withheld_requests,
     short_call_passes_long_replies_within_the_share_of_an_only_peer,
     nested_calls_pass_the_replies_of_calls_that_were_polled_once,
+    task_keeps_its_await_level_for_its_next_calls,
 );
 
 /// On a flow, the first needs no grant.
@@ -254,4 +258,45 @@ fn nested_calls_pass_the_replies_of_calls_that_were_polled_once(back_end: &BackE
             }
         });
     }
+}
+
+/// Counts its wake-ups, and unparks its thread.
+struct CountingWaker(AtomicUsize, thread::Thread);
+
+impl Wake for CountingWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        self.1.unpark();
+    }
+}
+
+/// A call whose level must be raised is woken once before its reply.
+fn task_keeps_its_await_level_for_its_next_calls(back_end: &BackEnd) {
+    const NESTED_COUNT: usize = 100;
+    let length = REPLY_LENGTHS[1];
+    let [client, server] = [(); 2].map(|()| bind_endpoint(back_end, &create_config(length)));
+    let (address, reply) = (server.get_info().address, Bytes::from(vec![7; length]));
+    let mut polled_calls = start_calls(&client, address, CALL_COUNT);
+    assert!(polled_calls.iter_mut().all(is_pending));
+    serve_while(&server, &reply, || {
+        // The polled calls fill the margin meanwhile.
+        sleep(Duration::from_millis(200));
+        let counter = Arc::new(CountingWaker(0.into(), thread::current()));
+        let waker = Waker::from(counter.clone());
+        for _ in 0..NESTED_COUNT {
+            let mut call = client.call(address, b"").unwrap();
+            let outcome = loop {
+                match call.poll_reply(&mut Context::from_waker(&waker)) {
+                    Poll::Ready(outcome) => break outcome,
+                    Poll::Pending => thread::park(),
+                }
+            };
+            outcome.unwrap();
+        }
+        let wake_count = counter.0.load(Ordering::Relaxed);
+        assert!(
+            wake_count < NESTED_COUNT * 3 / 2,
+            "wake_count = {wake_count}"
+        );
+    });
 }

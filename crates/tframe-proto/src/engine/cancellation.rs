@@ -41,11 +41,7 @@ impl Engine {
             last_serial: budget.get_last_serial(),
             includes_replies,
         };
-        let subflows = self.group.with_registry(|registry| match target {
-            Target::Address(address) => registry.list_address_subflows(address),
-            Target::Peer(peer) => registry.list_peer_subflows(peer),
-            Target::Subflow(id) => vec![id],
-        });
+        let subflows = self.list_carrying_subflows(target);
         let has_other_engines = self.group.get_engine_count() > 1;
         // A single engine lists no open sends, so pruning would forget all its cancellations.
         if has_other_engines {
@@ -62,6 +58,15 @@ impl Engine {
         for id in subflows {
             self.route_command(now, Target::Subflow(id), Command::Cancel(cancellation));
         }
+    }
+
+    /// Returns the subflows that may have open sends to `target`, including those that have released its address.
+    pub(super) fn list_carrying_subflows(&self, target: Target) -> Vec<SubflowId> {
+        self.group.with_registry(|registry| match target {
+            Target::Address(address) => registry.list_address_subflows(address),
+            Target::Peer(peer) => registry.list_peer_subflows(peer),
+            Target::Subflow(id) => vec![id],
+        })
     }
 
     /// Fails the sends that `cancellation` covers in a subflow of this engine.

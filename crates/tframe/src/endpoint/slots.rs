@@ -87,14 +87,16 @@ impl Slots {
         matches!(slot.state, Progress::Pending(..)).then(|| slot.target.clone())
     }
 
-    /// Returns the command that reports a pending send as awaited, if it has no await level yet.
-    pub(super) fn mark_awaited(&mut self, tag: u64) -> Option<Command> {
+    /// Returns the command that reports a pending send as awaited, if its await level is below `min_level`.
+    pub(super) fn mark_awaited(&mut self, tag: u64, min_level: u8) -> Option<Command> {
         let slot = self.get_mut(tag)?;
-        let Progress::Pending(_, level @ 0) = &mut slot.state else {
+        let Progress::Pending(_, level) = &mut slot.state else {
             return None;
         };
-        *level = 1;
-        Some(Command::AwaitReply(slot.target.clone(), tag, *level))
+        (*level < min_level).then(|| {
+            *level = min_level;
+            Command::AwaitReply(slot.target.clone(), tag, min_level)
+        })
     }
 
     /// Frees a slot, now or at its outcome, and returns its progress.

@@ -2,7 +2,7 @@
 
 use crate::Nanos;
 use crate::engine::Engine;
-use crate::engine::group::Command;
+use crate::engine::group::{Command, Target};
 use crate::event::{Destination, MessageKey};
 use crate::session::{AwaitedRequests, MAX_AWAIT_LEVEL};
 use crate::wire::frame::Role;
@@ -18,7 +18,13 @@ impl Engine {
     pub fn await_reply(&mut self, now: Nanos, destination: Destination<'_>, tag: u64, level: u8) {
         let (engine, level) = (self.index as u32, level.clamp(1, MAX_AWAIT_LEVEL));
         if let Ok(target) = self.convert_destination(destination) {
-            self.broadcast_command(now, target, || Command::AwaitReply { tag, engine, level });
+            for id in self.list_carrying_subflows(target) {
+                self.route_command(
+                    now,
+                    Target::Subflow(id),
+                    Command::AwaitReply { tag, engine, level },
+                );
+            }
         }
     }
 

@@ -213,3 +213,28 @@ fn long_reply_does_not_delay_the_receipt_of_its_request() {
     run_with_reader(&mut pair, MILLISECOND, |_, _| {});
     assert_eq!(pair.engines[0].get_counters().messages_confirmed, 100);
 }
+
+/// See `journal/bugs/reconnection-hides-awaited-call.md`.
+#[test]
+fn call_is_reported_although_its_subflow_has_released_the_address() {
+    let mut pair = Pair::new();
+    start_calls(&mut pair, 0..1, 60 * SECOND);
+    let request = extract_messages(pair.events[1].drain(..))
+        .next()
+        .unwrap()
+        .id;
+    // Side 1 opens the next connection, which does not hold its address without a proof.
+    pair.engines[0].revoke_flows(pair.now, |_, _| true);
+    let subflow = pair.engines[0].data.subflows.get_mut(0).unwrap();
+    subflow.dialer.delay_dial(pair.now + SECOND);
+    pair.engines[1].revoke_flows(pair.now, |_, _| true);
+    pair.engines[1].connect(pair.now, get_address(0)).unwrap();
+    pair.run(500 * MILLISECOND);
+    let subflow = pair.engines[0].data.subflows.get(0).unwrap();
+    assert!(subflow.released_address.is_some());
+
+    pair.engines[0].await_reply(pair.now, get_address(1).into(), 0, 1);
+    pair.run(MILLISECOND);
+    let awaited = pair.engines[1].get_awaited_requests();
+    assert_eq!(awaited.get_level(request.get_key()), 1);
+}

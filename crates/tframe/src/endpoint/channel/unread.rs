@@ -4,11 +4,14 @@
 //!
 //! A future that has been polled may never be polled again, and its reply then stays unread in the margin. If that
 //! fills and nothing is read, the pending calls are woken, and those that are polled again get the next await level.
+//! Their tasks keep that level for one call at a time.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::task::Waker;
 
 use parking_lot::MutexGuard;
+use rustc_hash::FxHashMap;
 use tframe_io::queue::Urgency;
 use tframe_proto::{
     AWAIT_REPEAT_NS, Limits, MAX_AWAIT_LEVEL, Nanos, compute_margin, is_budgeted_reply,
@@ -16,7 +19,7 @@ use tframe_proto::{
 
 use super::{Channel, State};
 use crate::endpoint::shared::{Notifications, Shared};
-use crate::endpoint::slots::Progress;
+use crate::endpoint::slots::{Progress, Slots};
 use crate::interface::Command;
 use crate::read_clock;
 
@@ -24,6 +27,9 @@ use crate::read_clock;
 const SCARCE_BIT: usize = 1 << (usize::BITS - 1);
 /// How long no reply must be read before the pending calls are woken, and again before their level is raised.
 const CHECK_INTERVAL_NS: Nanos = 2_000_000;
+
+/// Beyond this many entries, [`RaisedTasks`] starts again.
+const MAX_RAISED_TASKS: usize = 4096;
 
 /// The long replies in the slots of all channels.
 pub(in crate::endpoint) struct UnreadReplies {
@@ -108,6 +114,31 @@ impl Notifications {
     }
 }
 
+/// By the address of its waker, the raised await level of a task, and the tag of its last call with that level.
+#[derive(Default)]
+pub(super) struct RaisedTasks(FxHashMap<usize, (u8, u64)>);
+
+impl RaisedTasks {
+    fn insert_task(&mut self, waker: &Waker, level: u8, tag: u64) {
+        if self.0.len() == MAX_RAISED_TASKS {
+            self.0.clear();
+        }
+        self.0.insert(waker.data().addr(), (level, tag));
+    }
+
+    /// Returns the level for the call with `tag` that `waker` polls. A task passes its own on only after it has read
+    /// its last call, so a set of calls that it polls once cannot fill that margin.
+    fn select_level(&mut self, waker: &Waker, tag: u64, slots: &mut Slots) -> u8 {
+        match self.0.get_mut(&waker.data().addr()) {
+            Some((level, last_tag)) if slots.get_mut(*last_tag).is_none() => {
+                *last_tag = tag;
+                *level
+            }
+            _ => 1,
+        }
+    }
+}
+
 /// The periodic part of the reports.
 #[derive(Default)]
 pub(in crate::endpoint) struct AwaitReporter {
@@ -124,6 +155,9 @@ impl AwaitReporter {
         unread.check_at.store(Nanos::MAX, SeqCst);
         let open_level = unread.find_open_level(&shared.channels[0].get_limits());
         if !unread.is_memory_scarce() {
+            for channel in shared.list_channels() {
+                channel.state.lock().raised_tasks = RaisedTasks::default();
+            }
             return;
         }
         let progress = (unread.read_count.load(Relaxed), open_level);
@@ -154,13 +188,24 @@ impl AwaitReporter {
 impl Channel {
     /// Follows a poll of the pending send with `tag` while memory is scarce.
     #[cold]
-    pub(super) fn report_polled_call(&self, mut state: MutexGuard<'_, State>, tag: u64) {
+    pub(super) fn report_polled_call(
+        &self,
+        mut state: MutexGuard<'_, State>,
+        tag: u64,
+        waker: &Waker,
+    ) {
         let open_level = (self.notifications.unread_replies).find_open_level(&state.limits);
-        match state.slots.mark_awaited(tag) {
+        let State {
+            slots,
+            raised_tasks,
+            ..
+        } = &mut *state;
+        let level = raised_tasks.select_level(waker, tag, slots);
+        match slots.mark_awaited(tag, level) {
             Some(command) => self.push_and_unlock(state, command),
             None => drop(state),
         }
-        if open_level > 1 {
+        if open_level > level {
             self.notifications.schedule_await_check();
         }
     }
@@ -171,10 +216,16 @@ impl Channel {
         let mut wakers = Vec::new();
         let mut state = self.state.lock();
         let State {
-            slots, commands, ..
+            slots,
+            commands,
+            raised_tasks,
+            ..
         } = &mut *state;
         for slot in slots.iter_mut() {
             if let Progress::Pending(waker @ Some(_), level) = &mut slot.state {
+                if let Some(waker) = waker.as_ref().filter(|_| min_level > 1.max(*level)) {
+                    raised_tasks.insert_task(waker, min_level, slot.tag);
+                }
                 if *level < min_level || is_repeated {
                     *level = min_level.max(*level);
                     commands.push(Command::AwaitReply(slot.target.clone(), slot.tag, *level));
@@ -183,6 +234,6 @@ impl Channel {
             }
         }
         self.flush_and_unlock(state, Urgency::Immediate);
-        wakers.into_iter().for_each(std::task::Waker::wake);
+        wakers.into_iter().for_each(Waker::wake);
     }
 }
