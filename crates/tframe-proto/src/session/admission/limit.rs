@@ -99,14 +99,7 @@ impl QueueLimit {
         let deferred_count = meter.get_deferred_count(now);
         self.is_draining &= meter.get_queued_count() as f32 - deferred_count
             >= count_served(compute_target_wait(timeout_ns) / 4) + EXTRA_COUNT;
-        // Receipts that are deferred for different times hide the reader's batches, up to twice their mean.
-        let fixed_deferral_ns = meter
-            .get_base_latency()
-            .saturating_sub(conditions.min_rtt_ns);
-        let spread_count = 2.0 * (deferred_count - count_served(fixed_deferral_ns));
-        let limit = count_served(self.compute_wait(meter, timeout_ns))
-            + spread_count.max(0.0).min(count_served(RATE_WINDOW_NS))
-            + EXTRA_COUNT;
+        let limit = count_served(self.compute_wait(meter, timeout_ns)) + EXTRA_COUNT;
         let is_admitted =
             !self.is_draining && meter.count_waiting(now, self.rate, conditions.min_rtt_ns) < limit;
         if !is_admitted {
@@ -116,21 +109,30 @@ impl QueueLimit {
     }
 
     /// Follows the newest sample of `meter`.
-    pub fn handle_sample(&mut self, now: Nanos, meter: &ReceiptMeter) {
+    pub fn handle_sample(&mut self, now: Nanos, meter: &ReceiptMeter, conditions: &Conditions) {
         let sample = &meter.recent[0];
         self.interval.samples.extend(sample);
         let (rate, wait_ns) = (sample.get_rate(), meter.get_last_wait());
         let has_paused = sample.gap_ns >= 2 * meter.recent[1].gap_ns + MAX_RECEIPT_GAP_NS;
         let min_wait_ns = compute_target_wait(self.max_timeout_ns) / 2;
+        // Receipts that are deferred for different times hide the reader's batches, up to twice their mean.
+        let fixed_deferral_ns = meter
+            .get_base_latency()
+            .saturating_sub(conditions.min_rtt_ns);
+        let deferral_ns = (meter.get_deferred_count(now) / rate) as Nanos;
+        let spread_ns = 2 * deferral_ns
+            .saturating_sub(fixed_deferral_ns)
+            .min(RATE_WINDOW_NS / 2);
         // A message also waits for its batch or behind its burst, after which the peer may be idle.
-        let has_queued = wait_ns >= self.compute_wait(meter, self.max_timeout_ns) - min_wait_ns;
+        let has_queued =
+            wait_ns >= self.compute_wait(meter, self.max_timeout_ns) + spread_ns - min_wait_ns;
         let is_limited = !has_paused && self.refused_at + sample.duration_ns >= now;
         let probe_factor =
             1.0 + (PROBE_WAIT_NS as f32 / sample.duration_ns as f32).min(MAX_PROBE_SHARE);
         self.rate = if has_queued && !has_paused {
             self.rate.midpoint(rate)
-        } else if is_limited && rate < FULL_SHARE * self.capacity {
-            (probe_factor * self.rate).min(self.rate.max(2.0 * self.capacity))
+        } else if is_limited && meter.get_recent_rate() < FULL_SHARE * self.capacity {
+            (probe_factor * self.rate).min(self.rate.max((1.0 + MAX_PROBE_SHARE) * self.capacity))
         } else if is_limited && wait_ns < min_wait_ns {
             self.rate.max(probe_factor * rate)
         } else {

@@ -153,7 +153,7 @@ impl Controller {
         if meter.add_outcomes(now, outcomes, queued_count, min_duration_ns) {
             self.detector.handle_sample(now, meter, conditions);
             if let Some(limit) = &mut self.limit {
-                limit.handle_sample(now, meter);
+                limit.handle_sample(now, meter, conditions);
             }
             self.needs_report = self.limit.is_some()
                 || (self.detector.has_excess() && meter.get_last_latency() >= MIN_PAUSE_NS);
