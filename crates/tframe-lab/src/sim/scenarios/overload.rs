@@ -180,7 +180,7 @@ pub(super) fn create_overload_cases(options: &ScenarioOptions) -> Result<Vec<Cas
 
 /// One engine, whose capacity is `ENGINE_GBPS`, has 80% of `link_gbps` to and from its peers.
 fn create_engine_case(options: &ScenarioOptions, link_gbps: u32) -> Result<Case> {
-    let (host_count, interval_ms) = options.choose_scale((40, (500, 700)), (200, (500, 1000)));
+    let (host_count, interval_ms) = options.choose_scale((40, (200, 400)), (200, (500, 1000)));
     let mut options = options.clone();
     options.sim.engines = Some(1);
     let network = NetworkConfig {
@@ -210,7 +210,8 @@ fn create_engine_case(options: &ScenarioOptions, link_gbps: u32) -> Result<Case>
                     .require_max(MAX_ACCEPTED_WAIT_MS),
                 Figure::from_count("refused", measurements.messages.refused).require_min(1.0),
                 Figure::from_count("failed", measurements.messages.failed).require_max(0.0),
-                Figure::from_count("drops at a full receive queue", drop_count.packets),
+                Figure::from_count("drops at a full receive queue", drop_count.packets)
+                    .require_max(0.0),
             ]
         },
     ))
@@ -231,10 +232,9 @@ mod tests {
         let [wrong_deliveries, goodput, wait, ..] = &figures[..] else {
             panic!("{figures:?}")
         };
-        assert!(wrong_deliveries.is_met() && goodput.is_met(), "{figures:?}");
         assert!(
-            wait.is_met(),
-            "journal/bugs/engine-overload-waits-long.md: {wait:?}"
+            wrong_deliveries.is_met() && goodput.is_met() && wait.is_met(),
+            "{figures:?}"
         );
     }
 }

@@ -324,34 +324,46 @@ fn load_below_the_capacity_loses_nothing_at_its_start_a_step_or_a_stall() {
     });
 }
 
+fn check_overload(simulation: &mut Simulation) -> Option<String> {
+    simulation.run_earlier_overload();
+    let light_load = Load::Open(simulation.random.f64() * 0.8);
+    let light_duration_ns = draw_duration(&mut simulation.random, 2000);
+    simulation.run_load(light_load, light_duration_ns);
+    let (parameters, factor) = (simulation.parameters, simulation.draw_overload_factor(1.3));
+    simulation.plan_stall(SECOND);
+    simulation.run_load(Load::Open(factor), SECOND);
+    // At worst the queue grows to half of the timeout, and then drains.
+    let onset = std::iter::repeat_with(|| simulation.run_load(Load::Open(factor), SECOND))
+        .take(20)
+        .find(|totals| totals.refused_count > 0);
+    if onset.is_none() {
+        return Some(format!("factor {factor:.2} is not refused"));
+    }
+    simulation.run_load(Load::Open(factor), parameters.timeout_ns + SECOND);
+    let totals = simulation.run_load(Load::Open(factor), 3 * SECOND);
+    let goodput = totals.dequeued_count as f64 / (parameters.capacity * (3 * SECOND) as f64);
+    // A message also waits for its batch and behind its burst, and deferred receipts may hide a batch.
+    let max_wait_ns = 2 * TARGET_QUEUE_DELAY_NS
+        + 2 * (parameters.batch_interval_ns + parameters.burst_interval_ns)
+        + u64::from(parameters.deferral_ns != [0; 2]) * RATE_WINDOW_NS
+        + parameters.get_idle_latency();
+    (goodput < 0.9 || totals.max_wait_ns > max_wait_ns || totals.failed_count > 0)
+        .then(|| format!("factor {factor:.2}, goodput {goodput:.2}, {totals:?}"))
+}
+
 #[test]
 fn overload_keeps_its_goodput_and_a_short_wait() {
-    check_seeds(|simulation| {
-        simulation.run_earlier_overload();
-        let light_load = Load::Open(simulation.random.f64() * 0.8);
-        let light_duration_ns = draw_duration(&mut simulation.random, 2000);
-        simulation.run_load(light_load, light_duration_ns);
-        let (parameters, factor) = (simulation.parameters, simulation.draw_overload_factor(1.3));
-        simulation.plan_stall(SECOND);
-        simulation.run_load(Load::Open(factor), SECOND);
-        // At worst the queue grows to half of the timeout, and then drains.
-        let onset = std::iter::repeat_with(|| simulation.run_load(Load::Open(factor), SECOND))
-            .take(20)
-            .find(|totals| totals.refused_count > 0);
-        if onset.is_none() {
-            return Some(format!("factor {factor:.2} is not refused"));
-        }
-        simulation.run_load(Load::Open(factor), parameters.timeout_ns + SECOND);
-        let totals = simulation.run_load(Load::Open(factor), 3 * SECOND);
-        let goodput = totals.dequeued_count as f64 / (parameters.capacity * (3 * SECOND) as f64);
-        // A message also waits for its batch and behind its burst, and deferred receipts may hide a batch.
-        let max_wait_ns = 2 * TARGET_QUEUE_DELAY_NS
-            + 2 * (parameters.batch_interval_ns + parameters.burst_interval_ns)
-            + u64::from(parameters.deferral_ns != [0; 2]) * RATE_WINDOW_NS
-            + parameters.get_idle_latency();
-        (goodput < 0.9 || totals.max_wait_ns > max_wait_ns || totals.failed_count > 0)
-            .then(|| format!("factor {factor:.2}, goodput {goodput:.2}, {totals:?}"))
-    });
+    check_seeds(check_overload);
+}
+
+#[test]
+#[should_panic(expected = "journal/bugs/overload-limit-leaves-capacity-unused.md")]
+fn overload_by_bursts_on_a_long_path_keeps_its_goodput() {
+    let violation = check_overload(&mut Simulation::new(1951));
+    assert_eq!(
+        violation, None,
+        "journal/bugs/overload-limit-leaves-capacity-unused.md"
+    );
 }
 
 #[test]

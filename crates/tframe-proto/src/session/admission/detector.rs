@@ -28,6 +28,8 @@ pub struct OverloadDetector {
     growth: Option<Growth>,
     /// The end of the last pause in the receipts.
     resumed_at: Option<Nanos>,
+    /// Until this time, a new path's slow start limits the rate of receipts.
+    ramp_end: Nanos,
 }
 
 /// Exists while there is an excess and messages wait. Until they do, the excess may only be in transit.
@@ -61,6 +63,10 @@ impl OverloadDetector {
     /// Begins a new queue at a peer that has sustained `capacity`.
     pub fn restart(&mut self, capacity: f32) {
         (self.capacity, self.excess_count, self.growth) = (capacity, 0.0, None);
+    }
+
+    pub fn begin_ramp(&mut self, now: Nanos) {
+        self.ramp_end = now + MAX_SLOWDOWN_NS;
     }
 
     /// Returns `excess_count` after `sample`.
@@ -135,18 +141,25 @@ impl OverloadDetector {
         conditions: &Conditions,
     ) -> Option<OverloadCause> {
         let is_late = meter.has_recent_latency(timeout_ns / 2);
-        // The capacity after a pause is unknown until it ends.
+        // The capacity is unknown until a pause or a ramp ends.
         if (self.growth.is_none() && !is_late)
             || meter.get_time_since_receipt(now) >= MAX_RECEIPT_GAP_NS
+            || now < self.ramp_end
         {
             return None;
         }
-        let capacity = self.capacity.max(meter.get_current_rate());
-        let waiting_count = meter.count_waiting(now, capacity, conditions.min_rtt_ns);
-        let expiry_count = (capacity * (timeout_ns / 4 * 3) as f32).max(MIN_MEASURED_COUNT as f32);
-        if is_late && waiting_count >= expiry_count {
+        let compute_expiry_count =
+            |rate: f32| (rate * (timeout_ns / 4 * 3) as f32).max(MIN_MEASURED_COUNT as f32);
+        // A slowdown has lasted for a message whose predecessors take half of its timeout.
+        let rate = meter.get_recent_rate().max(meter.get_current_rate());
+        if is_late
+            && meter.count_waiting(now, rate, conditions.min_rtt_ns) >= compute_expiry_count(rate)
+        {
             return Some(OverloadCause::Expiry);
         }
+        let capacity = self.capacity.max(rate);
+        let waiting_count = meter.count_waiting(now, capacity, conditions.min_rtt_ns);
+        let expiry_count = compute_expiry_count(capacity);
         let [short_threshold, long_threshold] = [
             (timeout_ns / TIMEOUT_DIVISOR).max(OVERLOAD_DELAY_NS.min(timeout_ns / 2)),
             timeout_ns / 2,

@@ -70,6 +70,8 @@ pub struct ReceiptMeter {
     start_queued_count: u32,
     queued_count: u32,
     last_receipt_at: Nanos,
+    /// The least latency of the receipts at that time.
+    newest_latency_ns: Nanos,
     pub current: Sample,
     /// The last two complete samples of this queue, newest first.
     pub recent: [Sample; 2],
@@ -91,6 +93,7 @@ impl ReceiptMeter {
             start_queued_count: 0,
             queued_count: 0,
             last_receipt_at: now,
+            newest_latency_ns: 0,
             current: Sample::default(),
             recent: Default::default(),
             window_start: now,
@@ -147,6 +150,7 @@ impl ReceiptMeter {
         if outcomes.receipt_count == 0 {
             return false;
         }
+        self.newest_latency_ns = outcomes.latency_ns;
         let previous_receipt_at = std::mem::replace(&mut self.last_receipt_at, now);
         sample.gap_ns = sample.gap_ns.max(now.saturating_sub(previous_receipt_at));
         let is_complete = sample.duration_ns >= min_duration_ns.max(MIN_RATE_SAMPLE_NS)
@@ -206,11 +210,13 @@ impl ReceiptMeter {
             .saturating_sub(self.get_base_latency())
     }
 
-    /// Returns whether every message of the last two samples has taken at least `latency_ns`.
+    /// Returns whether messages take at least `latency_ns`, for another reason than a pause that has just ended.
     pub fn has_recent_latency(&self, latency_ns: Nanos) -> bool {
-        (self.recent.iter()).all(|sample| {
-            sample.outcomes.receipt_count > 0 && sample.outcomes.latency_ns >= latency_ns
-        })
+        let [newer, older] = &self.recent;
+        self.newest_latency_ns >= latency_ns
+            && older.duration_ns > 0
+            && (self.current.gap_ns.max(newer.gap_ns) < latency_ns / 4
+                || newer.outcomes.latency_ns.min(older.outcomes.latency_ns) >= latency_ns)
     }
 
     pub fn handle_deferred_count(&mut self, now: Nanos, count: f32) {

@@ -12,6 +12,8 @@ mod conditions;
 mod detector;
 mod limit;
 mod meter;
+#[cfg(test)]
+mod tests;
 
 pub use self::conditions::{Conditions, OverloadCause, SenderState};
 use self::detector::OverloadDetector;
@@ -55,12 +57,19 @@ impl Admission {
         self.queued_count
     }
 
-    /// Ends the overload and the measurement of the queue, which were those of a previous path.
-    pub fn restart(&mut self) {
+    /// Ends the overload and the measurement of the queue, which were those of the previous path.
+    pub fn handle_new_path(&mut self, now: Nanos, is_stream: bool) {
+        if is_stream || self.queued_count >= MIN_MEASURED_COUNT {
+            self.get_controller(now).detector.begin_ramp(now);
+        }
         if let Some(controller) = &mut self.controller {
             controller.meter.handle_new_path();
             controller.limit = None;
         }
+    }
+
+    fn get_controller(&mut self, now: Nanos) -> &mut Controller {
+        (self.controller).get_or_insert_with(|| Box::new(Controller::new(now)))
     }
 
     /// Handles the peer's report that `count` of these messages wait for something other than their dequeue.
@@ -99,14 +108,14 @@ impl Admission {
         timeout_ns: Nanos,
         conditions: &Conditions,
     ) -> Result<(), OverloadCause> {
-        let controller = (self.controller).get_or_insert_with(|| Box::new(Controller::new(now)));
         let (outcomes, queued_count) = (std::mem::take(&mut self.outcomes), self.queued_count);
+        self.check_at = 0;
+        let controller = self.get_controller(now);
         if queued_count < MIN_MEASURED_COUNT && controller.limit.is_none() {
             controller.meter.skip_outcomes(now, outcomes);
             self.check_at = now + RATE_WINDOW_NS;
             return Ok(());
         }
-        self.check_at = 0;
         controller.add_outcomes(now, outcomes, queued_count, conditions);
         controller.admit_message(now, timeout_ns, conditions)
     }
