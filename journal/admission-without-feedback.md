@@ -10,12 +10,12 @@ It had six exemptions, each added after a failing run: a pause, a slowdown, the 
 | Part | Rule | Replaces |
 | --- | --- | --- |
 | `meter.rs` | The latency without a queue is the least latency of a receipt in 10 to 20 s. The peer's deferred count is subtracted from the queue, and asked for with an empty `Query` | Four round trips of the path, which a stream caps at 25 ms; the suspension after a `Deferred` |
-| `detector.rs` | The capacity is the highest rate of 400 ms. An overload needs a demand above it, and a latency that shows a queue | The slowdown, the new path and the paced backlog |
+| `detector.rs` | The capacity is the highest rate of 400 ms. An overload needs a demand above it, and a latency that shows a queue | The slowdown and the paced backlog |
 | `detector.rs` | Growth after a pause is judged by half of the timeout for 400 ms | Both kinds of pause |
 | `limit.rs` | A sample lowers the limit only if its messages have waited in a queue. Otherwise a limit that refuses is probed upwards | The mean of all samples |
 | `limit.rs` | An overload ends when the demand, refused messages included, is below a capacity that only rises | 400 ms without a refusal, which the limit prevented |
 
-The last row alone ends every lasting refusal of a light load, whatever the limit has got wrong. Short and long messages have an instance each, because short ones pass long ones and would hide their wait.
+The last row alone ends every lasting refusal of a load that the peer has been seen to carry, whatever the limit has got wrong. Short and long messages have an instance each, because short ones pass long ones and would hide their wait.
 
 ## What no rule can do
 
@@ -39,6 +39,29 @@ Each row is a version of the new rule that the properties refuted.
 | A queue needs a rising latency | Behind a backlog the rise shows only after that backlog, so ten times the capacity queued 10 s | A latency above the base suffices |
 | Growth counts from the lowest level | A closed loop's refill after a stall looked like growth: 56 of 300 seeds | It counts from the first peak |
 | The base latency is whatever was seen | A session that began behind a queue kept 157 ms instead of 80 | The queue empties once when refusals start |
-| The limit allows for gaps between receipts | Randomly deferred receipts hide a reader's batches: goodput 0.07 | It also allows for the spread of the deferrals |
+| The limit allows for gaps between receipts | Randomly deferred receipts hide a reader's batches: goodput 0.07 | A wait within the spread of the deferrals does not lower it. Adding the spread to the limit raised the wait of `serve` from 77 to 92 ms |
 | The first sample may start refusals | A stall of 16 ms at 500,000 messages a second refused 5,039 | Two samples; and 20 arrivals per receipt are a pause |
 | No refusal for 400 ms ends the overload | At 1.3 times the capacity it ended and restarted | The queue must not be growing |
+
+A test on real processes then found what the seeds did not draw.
+
+| Wrong guess | Failure | Change |
+| --- | --- | --- |
+| A new kernel connection needs no rule of its own | Its slow start at a round trip of 100 ms refused 730 to 1,010 sends | Its 400 ms are back |
+| The capacity never rises much in an overload | After a reader of 30 to 80 messages a second had become fast, bursts stayed refused | The overload ends when the queue empties without a wait, or the rate exceeds the capacity by 30% |
+| A gap of 400 ms is an outage | Twice the capacity, in a burst every 500 ms, waited 4.9 s | Only if it is twice the previous gap |
+
+## Costs
+
+Simulated, one run each, with an early version of the rule. The waits are the p99 of the accepted messages, in ms.
+
+| `tframe scenario` | Lasting wait, before; after | Worst wait, before; after | Goodput, before; after |
+| --- | --- | --- | --- |
+| `deadlines`: one sender at ten times 1 Gb/s | 30; 30 | 123; 154 | 0.966; 0.966 |
+| 200 senders at twice 1 Gb/s | 34; 40 | 165; 199 | 0.945; 0.945 |
+| 200 senders at ten times 1 Gb/s | 35; 39 | 401; 1,200 | 0.945; 0.945 |
+| The same in fallback | 5,000; 73 | 5,000; 3,909 | 0.892; 0.900 |
+| `overload`: an engine at 1.6 times its capacity | | 422; 64, and 52 to 60 with seeds 2 to 4 | 8.64; 8.64 Gb/s |
+| At 2.4 times | | 90; 148 | 8.64; 8.64 Gb/s |
+
+The start of an overload is later wherever it follows a pause, or the peer defers receipts. Each receipt costs one more comparison, which was not timed.

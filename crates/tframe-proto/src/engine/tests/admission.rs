@@ -314,6 +314,41 @@ fn nothing_is_lost_from_a_second_after_the_load_falls_below_the_capacity() {
 }
 
 #[test]
+fn refusals_end_when_an_overloaded_reader_speeds_up() {
+    check_seeds(|simulation| {
+        let capacity = simulation.parameters.capacity;
+        simulation.parameters.capacity =
+            draw_factor(&mut simulation.random, 30.0..300.0) / SECOND as f64;
+        simulation.run_load(Load::Open(2.0), 4 * SECOND);
+        simulation.parameters.capacity = capacity;
+        let load = Load::Open(draw_factor(&mut simulation.random, 0.05..0.8));
+        // The limit rises once per round trip.
+        simulation.run_load(load, SECOND + 8 * simulation.parameters.get_idle_latency());
+        check_no_loss(load, simulation.run_load(load, 2 * SECOND))
+    });
+}
+
+#[test]
+fn overload_with_rare_bursts_or_batches_is_refused_before_messages_expire() {
+    for (burst_interval_ms, batch_interval_ms) in [(500, 1), (1, 500)] {
+        let mut simulation = Simulation::new(0);
+        simulation.parameters = Parameters {
+            burst_interval_ns: burst_interval_ms * MILLISECOND,
+            batch_interval_ns: batch_interval_ms * MILLISECOND,
+            deferral_ns: [0; 2],
+            one_way_delay_ns: 0,
+            timeout_ns: 5 * SECOND,
+            ..simulation.parameters
+        };
+        let totals = simulation.run_load(Load::Open(2.0), 12 * SECOND);
+        assert!(
+            totals.failed_count == 0 && totals.max_wait_ns < 4 * SECOND,
+            "burst_interval_ms = {burst_interval_ms}: {totals:?}"
+        );
+    }
+}
+
+#[test]
 fn load_below_the_capacity_loses_nothing_at_its_start_a_step_or_a_stall() {
     check_seeds(|simulation| {
         (0..3).find_map(|_| {
@@ -357,12 +392,30 @@ fn overload_keeps_its_goodput_and_a_short_wait() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/overload-limit-leaves-capacity-unused.md")]
+#[should_panic(expected = "journal/bugs/overload-limit-misses-targets.md")]
 fn overload_by_bursts_on_a_long_path_keeps_its_goodput() {
     let violation = check_overload(&mut Simulation::new(1951));
     assert_eq!(
         violation, None,
-        "journal/bugs/overload-limit-leaves-capacity-unused.md"
+        "journal/bugs/overload-limit-misses-targets.md"
+    );
+}
+
+#[test]
+#[should_panic(expected = "journal/bugs/overload-limit-misses-targets.md")]
+fn load_just_above_the_capacity_keeps_a_short_wait() {
+    let mut simulation = Simulation::new(0);
+    simulation.parameters = Parameters {
+        burst_interval_ns: 3 * MILLISECOND,
+        batch_interval_ns: 7 * MILLISECOND,
+        deferral_ns: [0; 2],
+        one_way_delay_ns: 0,
+        ..simulation.parameters
+    };
+    let totals = simulation.run_load(Load::Open(1.005), 80 * SECOND);
+    assert!(
+        totals.max_wait_ns < 250 * MILLISECOND,
+        "journal/bugs/overload-limit-misses-targets.md: {totals:?}"
     );
 }
 

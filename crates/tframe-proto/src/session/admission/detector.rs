@@ -114,7 +114,8 @@ impl OverloadDetector {
         let has_queue = (meter.get_last_wait())
             .min(meter.get_last_latency().saturating_sub(deferral_ns))
             >= min_wait_ns;
-        let is_continued = self.has_excess() && sample.gap_ns < MAX_SLOWDOWN_NS;
+        let is_outage = sample.gap_ns >= MAX_SLOWDOWN_NS.max(2 * meter.recent[1].gap_ns);
+        let is_continued = self.has_excess() && !is_outage;
         self.growth = match self.growth.filter(|_| is_continued) {
             _ if !has_queue => None,
             Some(growth) => Some(Growth {

@@ -15,6 +15,8 @@ const PROBE_WAIT_NS: Nanos = 2 * TARGET_QUEUE_DELAY_NS;
 const MAX_PROBE_SHARE: f32 = 0.5;
 /// A lower share of the capacity does not use it.
 const FULL_SHARE: f32 = 0.9;
+/// A rate of this many times the capacity shows that the peer has changed.
+const SPEEDUP_FACTOR: f32 = 1.3;
 
 fn compute_target_wait(timeout_ns: Nanos) -> Nanos {
     TARGET_QUEUE_DELAY_NS.min(timeout_ns / 4)
@@ -143,10 +145,16 @@ impl QueueLimit {
     /// Counts a submission, and returns whether the overload has ended before it.
     pub fn poll_end(&mut self, now: Nanos, meter: &ReceiptMeter, conditions: &Conditions) -> bool {
         let latency_ns = self.compute_latency(meter);
+        let has_waited = meter.get_last_wait() >= compute_target_wait(self.max_timeout_ns) / 2;
+        // The peer has become faster, by more than probing may find in time.
+        if !has_waited && meter.get_mean_rate() > SPEEDUP_FACTOR * self.capacity {
+            return true;
+        }
         // The queue of a sender with a tiny share of its bottleneck also empties between two submissions.
-        let idle_ns = match self.rate * latency_ns as f32 >= MIN_MEASURED_COUNT as f32 {
-            true => 2 * latency_ns,
-            false => (2 * latency_ns).max(MIN_OVERLOAD_NS),
+        let idle_ns = match has_waited {
+            false => latency_ns,
+            true if self.rate * latency_ns as f32 >= MIN_MEASURED_COUNT as f32 => 2 * latency_ns,
+            true => (2 * latency_ns).max(MIN_OVERLOAD_NS),
         };
         if meter.get_queued_count() == 0 && now >= self.refused_at + idle_ns {
             return true;

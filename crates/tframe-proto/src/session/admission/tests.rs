@@ -248,3 +248,27 @@ fn overload_of_a_sender_that_always_pauses_ends() {
         sender.confirm_message(sender.submission_times.len() > 1);
     }
 }
+
+#[test]
+#[should_panic(expected = "journal/bugs/overload-limit-misses-targets.md")]
+fn long_messages_leave_short_ones_a_share_of_an_overloaded_reader() {
+    let mut senders = [Sender::default(), Sender::default()];
+    senders[1].conditions.is_long = true;
+    let (mut queue, mut short_count) = (VecDeque::new(), 0);
+    // Per millisecond: one receipt, one short message and one long one.
+    for time_ms in 1..5000 {
+        for (index, sender) in senders.iter_mut().enumerate() {
+            let is_admitted = sender.admit_message(time_ms * MILLISECOND, 5 * SECOND);
+            sender.add_message(is_admitted);
+            queue.extend(is_admitted.then_some(index));
+        }
+        if let Some(index) = queue.pop_front() {
+            senders[index].confirm_message(true);
+            short_count += u32::from(index == 0 && time_ms >= 3000);
+        }
+    }
+    assert!(
+        short_count > 200,
+        "journal/bugs/overload-limit-misses-targets.md: short_count = {short_count}"
+    );
+}

@@ -1,0 +1,11 @@
+# Three overloads miss the admission rule's targets (open)
+
+**Found by** the rule's seeded properties, and by a model-run test of [the new rule](../admission-without-feedback.md).
+
+| Symptom | Cause | Expected failure |
+| --- | --- | --- |
+| Goodput is 0.80 to 0.89 in 6 of 2,500 seeds. Four have bursts on a flow with a round trip over 90 ms, and two a batch reader that defers its receipts at random | Not traced. In the first kind the latency rises although the reader idles, so the flow's window may be the limit | `overload_by_bursts_on_a_long_path_keeps_its_goodput` |
+| At 1.005 times the capacity, refusals do not start at 125 ms of work | The base latency follows so slow a rise, and the error of the highest recent sample may exceed the excess. The previous rule refused in time | `load_just_above_the_capacity_keeps_a_short_wait` |
+| If long messages alone fill a reader's capacity, 99% of the short ones are refused, and the others wait 0.7 s. The previous rule did that too | Both share the peer's receive queue. The short limit yields at 125 ms, and the long one only at half of the timeout | `long_messages_leave_short_ones_a_share_of_an_overloaded_reader` |
+
+A closed loop of 400 calls of 100 KB, which hold 2 s of a timeout of 5 s, was also refused in 4 of 7 runs on real processes, as with the previous rule. It is not traced, and has no test.
