@@ -22,3 +22,22 @@ Every run of `demo` and of `bench --hosts 4 --link-gbps 10 --attach vhost --core
 | `bench` | 6f07574 | 228 (157–545) | 130 (122–138) |
 
 Each bug's file states what its fix costs in availability.
+
+## The fixes after 0910a548
+
+0910a548 and 65d7ac71 ran alternately, four times each, on a 32-vCPU AMD EPYC virtual machine. The second has the fixes of attached
+replies, the proxy, awaited calls, handshakes and the first version of the new admission rule, and also the tuning of f878963d. No fix was measured alone here.
+
+| `bench --peers 799 --attach vhost --cores 8 --link-gbps 25 --load 0.8 --duration-ms 10000` | 0910a548 | 65d7ac71 |
+| --- | --- | --- |
+| Runs that hold | 2 of 4; the others refused 58,634 and 5,595 | 4 of 4 |
+| Short p99, µs | 2,654, 12,059, 101, 110 | 153, 96, 82, 77 |
+| Idle p99, µs | 88, 260, 47, 48 | 50, 50, 47, 45 |
+| Suspended time, % | 0.55, 1.36, 0.16, 0.18 | 0.22, 0.12, 0.03, 0.02 |
+
+The older commit met more steal time in every pair, so this shows no loss, and does not show a gain.
+
+| `rate --device dpdk` | 0910a548 | 65d7ac71 |
+| --- | --- | --- |
+| Thousand calls/s | 1,366, 966, 1,244, 1,206 | 897, 1,276, 1,397, 1,152 |
+| Bytes of memory per peer | 5,662 to 5,744 | 6,394 to 6,522 |

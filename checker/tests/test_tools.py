@@ -1,7 +1,9 @@
 """`doctor`, `ping` and `fleet run` give the right verdict, and accept a service's settings."""
 
 import json
+import shutil
 import subprocess
+import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -195,3 +197,11 @@ def test_fleet_does_not_count_the_session_of_another_program(lab: Lab) -> None:
     command = f"{lab.cluster.binary} fleet merge --json {lab.output_directory}/records"
     sessions = json.loads(namespace.run_command(command))["sessions"]
     assert sessions["stayed_framed"] + sessions["used_tcp"] == 2, sessions
+
+
+def test_command_reports_its_error_at_the_limit_on_threads(lab: Lab) -> None:
+    binary = shutil.copy(lab.cluster.binary, lab.resources.enter_context(tempfile.TemporaryDirectory()))
+    Path(binary).parent.chmod(0o755)
+    command = f"setpriv --reuid=1003 prlimit --nproc=1 {binary} pipe --bind 127.0.0.1:0 --config /absent"
+    result = subprocess.run(command.split(), capture_output=True, text=True, check=False, timeout=60)
+    assert (result.returncode, result.stderr[:6]) == (1, "error:"), result.stderr

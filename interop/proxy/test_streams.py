@@ -292,3 +292,21 @@ def test_kernel_watches_the_hosts_of_clients_and_of_the_backend(chain: Chain) ->
     wait_until(lambda: has_keepalive("src", chain.client_proxy.listen))
     wait_until(lambda: has_keepalive("dst", chain.backend.address))
     call.cancel()
+
+
+class SharedLimitError(AssertionError):
+    """One client's RPC was refused for the requests of another."""
+
+
+@pytest.mark.xfail(raises=SharedLimitError, reason="journal/bugs/proxy-waiting-rpcs-fail-other-clients.md")
+def test_waiting_rpcs_of_one_client_fail_no_rpc_of_another(chain: Chain) -> None:
+    calls = [chain.start_rpc(bytes(200_000)) for _ in range(750)]
+    chain.backend.accept_connection({http2.INITIAL_WINDOW_SIZE: 0})
+    wait_until(lambda: any(call.done() for call in calls))
+    options = [("grpc.use_local_subchannel_pool", 1)]
+    with grpc.insecure_channel(chain.client_proxy.listen, options) as channel:
+        # The backend never answers, so an RPC that is not refused reaches its deadline.
+        code = channel.unary_unary(METHOD).future(bytes(200_000), timeout=5).code()
+    if code == grpc.StatusCode.RESOURCE_EXHAUSTED:
+        raise SharedLimitError
+    assert code == grpc.StatusCode.DEADLINE_EXCEEDED

@@ -33,7 +33,7 @@ impl ConfigOptions {
     pub fn load_config(&self) -> anyhow::Result<Config> {
         let config = self.read_config()?;
         collect_warnings(&config);
-        crate::log::start_writer();
+        crate::log::start_writer()?;
         Ok(config)
     }
 

@@ -3,9 +3,11 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::sync::{Condvar, Mutex, MutexGuard, Once};
+use std::sync::{Condvar, Mutex, MutexGuard, OnceLock};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
+use anyhow::Context;
 use tracing::level_filters::LevelFilter;
 
 /// Further lines are dropped and counted.
@@ -96,29 +98,33 @@ pub fn write_line(text: std::fmt::Arguments<'_>) {
     _ = QueueWriter.write(format!("{text}\n").as_bytes());
 }
 
-/// Starts the thread that writes the queued lines. Only the first call has an effect.
-pub fn start_writer() {
-    static START: Once = Once::new();
-    START.call_once(|| {
-        std::thread::spawn(|| {
-            // A later `drop_capabilities` does not reach this thread.
-            _ = tframe_io::drop_capabilities();
-            let mut queue = lock_queue();
-            loop {
-                let Some(line) = queue.pop_line() else {
-                    queue.is_writing = false;
-                    QUEUE_CHANGED.notify_all();
-                    queue = (QUEUE_CHANGED.wait(queue)).expect("no holder of the lock panics");
-                    continue;
-                };
-                queue.is_writing = true;
-                QUEUE_CHANGED.notify_all();
+/// Starts the thread that writes the queued lines, unless it runs.
+pub fn start_writer() -> anyhow::Result<()> {
+    static WRITER: OnceLock<JoinHandle<()>> = OnceLock::new();
+    if WRITER.get().is_none() {
+        let writer = std::thread::Builder::new().spawn(run_writer);
+        _ = WRITER.set(writer.context("cannot start the log's thread")?);
+    }
+    Ok(())
+}
+
+fn run_writer() {
+    // A later `drop_capabilities` does not reach this thread.
+    _ = tframe_io::drop_capabilities();
+    let mut queue = lock_queue();
+    loop {
+        let line = queue.pop_line();
+        queue.is_writing = line.is_some();
+        QUEUE_CHANGED.notify_all();
+        queue = match line {
+            Some(line) => {
                 drop(queue);
                 _ = io::stderr().write_all(&line);
-                queue = lock_queue();
+                lock_queue()
             }
-        });
-    });
+            None => (QUEUE_CHANGED.wait(queue)).expect("no holder of the lock panics"),
+        };
+    }
 }
 
 /// Moves the queued lines to `output`, for a command that writes them itself and starts no writer.
@@ -130,8 +136,10 @@ pub fn take_lines(output: &mut Vec<u8>) {
 /// Waits until the queued lines are written, or for [`FLUSH_TIMEOUT`] after the writer has begun.
 pub fn flush_lines() {
     let mut queue = lock_queue();
-    if !queue.is_empty() {
-        start_writer();
+    // The error that ends the command may be the limit on threads.
+    if !queue.is_empty() && start_writer().is_err() {
+        return std::iter::from_fn(|| queue.pop_line())
+            .for_each(|line| _ = io::stderr().write_all(&line));
     }
     queue = (QUEUE_CHANGED.wait_while(queue, |queue| !queue.is_writing && !queue.is_empty()))
         .expect("no holder of the lock panics");

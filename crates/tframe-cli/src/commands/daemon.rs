@@ -49,7 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Each client takes about 15 descriptors.
     crate::endpoint::raise_descriptor_limit()?;
     log::collect_events(args.log_level);
-    log::start_writer();
+    log::start_writer()?;
     let mut addresses = args.address;
     if addresses.is_empty() && config.device == DeviceChoice::Dpdk {
         addresses = tframe_io::exception::list_tap_addresses()?;

@@ -105,7 +105,7 @@ fn run_machine(args: RunArgs) -> anyhow::Result<()> {
     collect_warnings(&options.config);
     // A process with several threads cannot enter a user namespace, so these start after that.
     let start_threads = || {
-        log::start_writer();
+        log::start_writer()?;
         Ok(StopFlag::install(Waker::noop().clone())?.into_inner())
     };
     fleet::run_machine(options, start_threads, log::write_line)

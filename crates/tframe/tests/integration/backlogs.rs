@@ -1,4 +1,4 @@
-//! Sends that wait for capacity in an `Endpoint`'s handle.
+//! Backlogs in an `Endpoint`'s handle: of received messages, and of sends that wait for capacity.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -6,9 +6,29 @@ use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use tframe::{Config, MemoryNetwork};
+use tframe::{Config, Delivery, MemoryNetwork};
 
 use crate::support::*;
+
+#[test]
+fn calls_that_expire_behind_a_slow_reader_are_safe_to_repeat() {
+    const READ_COUNT: usize = 8;
+    let pair = connect_in_memory(&MemoryNetwork::new(), &Config::default());
+    let client = pair.client.with_timeout(Duration::from_secs(8));
+    let calls = Vec::from_iter((0..300).map(|_| client.call(pair.address, b"request").unwrap()));
+    for _ in 0..READ_COUNT {
+        std::thread::sleep(LONGER_THAN_LEASE);
+        let request = pair.server.recv_timeout(TIMEOUT).unwrap();
+        pair.server.reply(&request, b"reply").unwrap();
+    }
+    let failures = calls.into_iter().filter_map(|call| call.wait().err());
+    let unknown_count = (failures.filter(|failure| failure.delivery != Delivery::No)).count();
+    // The handle may hold the smallest window.
+    assert!(
+        unknown_count <= 4,
+        "unknown_count = {unknown_count}; see journal/bugs/slow-reader-gives-unknown-outcomes.md"
+    );
+}
 
 #[derive(Default)]
 struct WakeCounter(AtomicUsize);
