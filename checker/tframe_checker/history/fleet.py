@@ -227,14 +227,13 @@ class Fleet:
         *hosts: int,
         ends_sessions: bool = False,
         is_partial: bool = False,
-        is_impairment: bool = False,
         recovery_s: float = 0,
     ) -> Iterator[None]:
         """Excuses delays at hosts during the block, and for recovery_s after it."""
         start = read_clock()
         yield
         end, mask = read_clock() + int(recovery_s * 1e9), sum(1 << host for host in hosts)
-        effects = {"ends_sessions": ends_sessions, "is_partial": is_partial, "is_impairment": is_impairment}
+        effects = {"ends_sessions": ends_sessions, "is_partial": is_partial}
         self.log_event("disruption", start=start, end=end, hosts=mask, **effects)
 
     def stop(self) -> None:

@@ -146,7 +146,7 @@ class HostInjector(Injector):
 
     def _change_link(self, setting: str, original: str) -> None:
         host = self.fleet.network.hosts[self.host]
-        with self.fleet.log_disruption(self.host, is_impairment="mtu" in setting, recovery_s=1):
+        with self.fleet.log_disruption(self.host, recovery_s=1):
             for each, duration_s in ((setting, min(self.duration_s, 2)), (original, 0)):
                 self.fleet.network.wire.run_ip(f"link set h{self.host} {each}")
                 if "mtu" in each:
@@ -199,7 +199,7 @@ class NetworkInjector(Injector):
         """Applies rules to one direction of the host's link, or to all links."""
         scope = self.generator.choice(["", f"iifname port{self.host}", f"oifname port{self.host}"])
         hosts = [self.host] if scope else ALL_HOSTS
-        with self.fleet.log_disruption(*hosts, is_impairment=not is_block, recovery_s=0.1):
+        with self.fleet.log_disruption(*hosts, recovery_s=0.1):
             # Only the start of a block may delay messages.
             if not is_block:
                 self._hold_rules(*(f"{scope} {rule}" for rule in rules))

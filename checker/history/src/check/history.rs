@@ -87,8 +87,6 @@ pub struct Disruption {
     pub ends_sessions: bool,
     /// Whether only some 4-tuples were affected. That can fail a dial, but excuses no stall.
     pub is_partial: bool,
-    /// Whether some packets passed and others did not, which lowers the capacity.
-    pub is_impairment: bool,
 }
 
 #[derive(Clone)]
@@ -531,7 +529,6 @@ impl History {
                         hosts,
                         ends_sessions,
                         is_partial: false,
-                        is_impairment: false,
                     }),
                 );
         }

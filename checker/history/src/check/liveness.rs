@@ -234,16 +234,6 @@ impl Liveness<'_> {
         .any(|each| each.ends_sessions)
     }
 
-    /// Returns whether the request's path had too little capacity in the preceding second, or in that before a
-    /// recent outage, through which refusals continue. An outage alone leaves a backlog, and no overload.
-    fn follows_impairment(&self, exchange: &Exchange) -> bool {
-        let send_ns = exchange.request.send.time_ns;
-        let list_since = |start: u64| self.list_disruptions(exchange, start - RECOVERY_NS, send_ns);
-        list_since(send_ns)
-            .filter(|recent| !recent.ends_sessions)
-            .any(|recent| list_since(recent.start).any(|each| each.is_impairment))
-    }
-
     /// Returns whether an undelivered message's dial to the load balancer may have reached a closed port.
     fn may_reach_closed_backend(&self, message: &Message) -> bool {
         let (history, end_ns) = (self.history, self.history.get_end_ns(message));
@@ -303,12 +293,8 @@ impl Liveness<'_> {
             .is_some();
         let is_explained = match reason {
             Reason::Backpressure => {
-                let is_refusable = send.value.role != Role::Reply
-                    && !send.value.waits_for_capacity
-                    && message.get_delivery() == Some(Delivery::No);
-                let is_overloaded = history.expectations.is_overloaded
-                    && send.time_ns < history.last_fault_ns + OVERLOAD_NS;
-                is_overloaded || is_refusable && self.follows_impairment(exchange)
+                history.expectations.is_overloaded
+                    && send.time_ns < history.last_fault_ns + OVERLOAD_NS
             }
             Reason::Unreachable => {
                 send.value.is_fail_fast && follows_disruption

@@ -125,7 +125,7 @@ impl Subject {
     }
 
     /// Refuses the call, with a disruption of every host that begins `offset_ns` after its send.
-    fn refuse_call(&mut self, offset_ns: i64, is_impairment: bool) {
+    fn refuse_call(&mut self, offset_ns: i64) {
         self.get_submission().waits_for_capacity = false;
         self.fail_call(Reason::Backpressure, Delivery::No);
         let start = (self.call.request.send.time_ns).saturating_add_signed(offset_ns);
@@ -135,7 +135,6 @@ impl Subject {
             hosts: u8::MAX,
             ends_sessions: false,
             is_partial: false,
-            is_impairment,
         }));
     }
 
@@ -210,8 +209,8 @@ const ALTERATIONS: &[(&str, Alteration)] = &[
         subject.find_record(id, |step| matches!(step, Step::Send(_))).time_ns += 2 * SECOND;
     }),
     ("unjustified_failure", |subject| _ = subject.fail_call(Reason::PeerRestarted, Delivery::Unknown)),
-    ("unjustified_failure", |subject| subject.refuse_call(1, true)),
-    ("unjustified_failure", |subject| subject.refuse_call(-1, false)),
+    ("unjustified_failure", |subject| subject.refuse_call(1)),
+    ("unjustified_failure", |subject| subject.refuse_call(-1)),
     ("unjustified_failure", |subject| subject.find_outcome().step = Step::Outcome(Outcome::Refused(Reason::Backpressure))),
     ("refusal_may_be_delivered", |subject| _ = subject.fail_call(Reason::Backpressure, Delivery::Unknown)),
     ("unknown_despite_drain", |subject| _ = subject.fail_call(Reason::PeerRestarted, Delivery::Unknown)),
