@@ -31,7 +31,7 @@ So the margin has levels, and the nested call needs a higher one than those.
 | Every read revokes all marks | Each read wakes every pending call |
 | **It is polled again after a wake-up, and no reply is read for 2 ms before and after** | Chosen. A set that is being polled reads its ready replies, so its calls stay at level 1 |
 
-Four levels allow three nested sets. A call pays about 6 ms for its level while the lower margins are full.
+Four levels allow three nested sets. A task pays about 6 ms for its level, and [keeps it](bugs/each-call-waits-for-its-await-level.md) for one call at a time.
 
 The first margin for long requests failed on the daemon: requests that the handle gives back are above the receive limit, and had filled it. It now starts above the handle's window.
 
