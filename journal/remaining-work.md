@@ -8,6 +8,10 @@ The [known issues](../README.md#known-issues) list the open bugs with their test
 | --- | --- |
 | `test_block_of_a_full_mesh[after_a_pause]` took 1.27 s to fall back | Both cases, once, at a low priority on saturated cores; 0.2 s on idle ones |
 | The history check's `proxy_drains` reports RPCs that fail while all four targets restart at once | A gap in its rule; [seed 51](history-check-results.md#the-final-code) |
+| 800 framed TLS client processes on one address and three cores fail to connect | Not traced, and the same before [the fix of handshake storms](handshake-storms.md). 300 framed ones and 800 with `tcp_only` pass |
+| A NAT flush soon after a receiver's pause of 250 ms recovers in 405 to 428 ms, against 17 to 49 before | The cost of [delaying a flow's check](bugs/flow-pings-saturate-busy-host.md), whose delay has no cap. No send failed |
+| A closed loop of 400 calls of 100 KB that hold 2 s of a timeout of 5 s is refused | [4 of 7 runs](bugs/overload-limit-misses-targets.md); not traced |
+| A reply to a cancelled call can wait until the call's deadline, if an idle path closed in order and the caller then vanished | From reading |
 | Three checker tests [still need a core within milliseconds](bugs/intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
 | Sends may be refused without a fault on starved cores | [Two history runs](history-check-results.md#the-final-code) beside a build. Three `bench` tests at a load average of 89 on 32 cores, before [the rule on slowdowns](admission.md#a-slowdown-is-a-fault-first). Not repeated since |
 | On a host that drops loopback packets and randomizes source ports, the first unanswered dial of a daemon's device leaves one half-open firewall entry | [The cause](bugs/attached-syn-reset-out-of-window.md). The test there skips that dial |

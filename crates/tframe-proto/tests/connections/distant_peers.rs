@@ -66,6 +66,38 @@ fn restarted_server_is_accepted_at_a_round_trip_of_180_ms() {
     }
 }
 
+/// Without a waiting message, a client verifies its flow first, as it always does behind a load balancer.
+fn is_restarted_client_accepted(rtt_ms: u64) -> bool {
+    let mut network = FramedNetwork::new(rtt_ms * MILLISECOND);
+    network.start_process("client", 1, |_| {});
+    network.start_process("server", SERVER_HOST, |_| {});
+    assert_eq!(send_message(&mut network), Ok(()), "the first send");
+    network.run_for(5 * SECOND);
+    network.processes[CLIENT].resume_time = Nanos::MAX;
+    let successor = network.start_process("client", 1, |_| {});
+    let address = network.processes[CLIENT].engine.list_peers()[0].address;
+    (0..20).any(|_| {
+        let engine = &mut network.processes[successor].engine;
+        engine.connect(network.now, address.unwrap()).unwrap();
+        network.run_for(SECOND);
+        let incarnation = successor as u64 + 1;
+        (network.processes[SERVER].engine.list_peers().iter()).any(|peer| {
+            peer.path.is_some()
+                && (peer.identity.as_ref()).is_some_and(|known| known.incarnation == incarnation)
+        })
+    })
+}
+
+#[test]
+#[should_panic(expected = "journal/bugs/distant-client-is-never-accepted.md")]
+fn restarted_client_that_verifies_its_flow_is_accepted_at_a_round_trip_of_180_ms() {
+    assert!(is_restarted_client_accepted(100));
+    assert!(
+        is_restarted_client_accepted(180),
+        "see journal/bugs/distant-client-is-never-accepted.md"
+    );
+}
+
 #[test]
 fn first_dial_completes_at_a_round_trip_within_the_lease() {
     assert_eq!(send_message(&mut start_pair(450, MAX_LEASE_MS)), Ok(()));

@@ -275,6 +275,22 @@ mod tests {
 
     const MILLISECOND: Nanos = 1_000_000;
 
+    #[test]
+    #[should_panic(expected = "journal/bugs/accepted-rpc-hides-unavailable.md")]
+    fn acceptance_of_an_overlapping_rpc_does_not_end_an_exclusion() {
+        const FAILURE_TIME: Nanos = 1000 * MILLISECOND;
+        let selection_count = count_selections(FAILURE_TIME + 50 * MILLISECOND, |load| {
+            load.add_attempt(FAILURE_TIME - 50 * MILLISECOND);
+            load.add_failure(FAILURE_TIME);
+            load.add_outcome(FAILURE_TIME + 50 * MILLISECOND, 0, true);
+            load.open_count = 0;
+        });
+        assert!(
+            selection_count == 0,
+            "see journal/bugs/accepted-rpc-hides-unavailable.md"
+        );
+    }
+
     /// Returns how often replica 0 of three is selected at `now`, in 300 draws.
     fn count_selections(now: Nanos, change_load: impl FnOnce(&mut Load)) -> usize {
         let mut table = LoadTable::default();
