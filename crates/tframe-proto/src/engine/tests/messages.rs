@@ -290,3 +290,21 @@ fn short_message_passes_a_backlog_of_long_ones_that_fit_a_record() {
         assert!(index < Some(64), "length = {length}, index = {index:?}");
     }
 }
+
+/// See `journal/bugs/short-waits-behind-one-record-long-messages.md`.
+#[test]
+fn long_message_that_fits_a_record_is_not_starved_by_later_short_ones() {
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 10);
+    pair.run(10 * MILLISECOND);
+    pair.events[1].clear();
+    (1..100).for_each(|tag| pair.send_to(1, tag, 1000));
+    pair.send_to(1, 100, 1200);
+    pair.now += crate::MICROSECOND;
+    (101..5000).for_each(|tag| pair.send_to(1, tag, 1000));
+    pair.run(200 * MILLISECOND);
+    let payloads = pair.list_payloads(1);
+    assert_eq!(payloads.len(), 4999);
+    let index = payloads.iter().position(|payload| payload.len() == 1200);
+    assert!(index < Some(200), "index = {index:?}");
+}
