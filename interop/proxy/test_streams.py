@@ -282,6 +282,17 @@ def test_connection_without_a_preface_does_not_hold_the_drain(testbed: Testbed) 
     assert proxy.process.wait(TIMEOUT_SECONDS) == 0
 
 
+@pytest.mark.xfail(raises=subprocess.TimeoutExpired, reason="journal/bugs/proxy-keeps-silent-connections.md")
+def test_connection_with_a_partial_preface_does_not_hold_the_drain(testbed: Testbed) -> None:
+    target = testbed.start_rust_server()
+    proxy = testbed.start_proxy("--listen", "127.0.0.1:0", "--to", target, "--drain-ms", "6000")
+    host, port = proxy.listen.split(":")
+    testbed.stack.enter_context(socket.create_connection((host, int(port)))).sendall(b"P")
+    testbed.create_stub(proxy).EmptyCall(messages.Empty())
+    proxy.process.terminate()
+    assert proxy.process.wait(3) == 0
+
+
 def test_kernel_watches_the_hosts_of_clients_and_of_the_backend(chain: Chain) -> None:
     call = chain.start_rpc(b"")
     chain.backend.accept_connection().expect_request(b"")
