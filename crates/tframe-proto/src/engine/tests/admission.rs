@@ -313,19 +313,31 @@ fn nothing_is_lost_from_a_second_after_the_load_falls_below_the_capacity() {
     });
 }
 
+fn check_faster_reader(simulation: &mut Simulation) -> Option<String> {
+    let capacity = simulation.parameters.capacity;
+    simulation.parameters.capacity =
+        draw_factor(&mut simulation.random, 30.0..300.0) / SECOND as f64;
+    simulation.run_load(Load::Open(2.0), 4 * SECOND);
+    simulation.parameters.capacity = capacity;
+    let load = Load::Open(draw_factor(&mut simulation.random, 0.05..0.8));
+    // The limit rises once per round trip.
+    simulation.run_load(load, SECOND + 8 * simulation.parameters.get_idle_latency());
+    check_no_loss(load, simulation.run_load(load, 2 * SECOND))
+}
+
 #[test]
 fn refusals_end_when_an_overloaded_reader_speeds_up() {
-    check_seeds(|simulation| {
-        let capacity = simulation.parameters.capacity;
-        simulation.parameters.capacity =
-            draw_factor(&mut simulation.random, 30.0..300.0) / SECOND as f64;
-        simulation.run_load(Load::Open(2.0), 4 * SECOND);
-        simulation.parameters.capacity = capacity;
-        let load = Load::Open(draw_factor(&mut simulation.random, 0.05..0.8));
-        // The limit rises once per round trip.
-        simulation.run_load(load, SECOND + 8 * simulation.parameters.get_idle_latency());
-        check_no_loss(load, simulation.run_load(load, 2 * SECOND))
-    });
+    check_seeds(check_faster_reader);
+}
+
+#[test]
+#[should_panic(expected = "journal/bugs/overload-limit-misses-targets.md")]
+fn refusals_end_when_a_batch_reader_with_deferred_receipts_speeds_up() {
+    let violation = check_faster_reader(&mut Simulation::new(3496));
+    assert_eq!(
+        violation, None,
+        "journal/bugs/overload-limit-misses-targets.md"
+    );
 }
 
 #[test]
