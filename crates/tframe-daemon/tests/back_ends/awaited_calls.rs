@@ -21,6 +21,7 @@ test_back_ends!(
     short_call_passes_long_replies_within_the_share_of_an_only_peer,
     nested_calls_pass_the_replies_of_calls_that_were_polled_once,
     task_keeps_its_await_level_for_its_next_calls,
+    calls_that_a_task_leaves_unread_do_not_use_up_its_await_levels,
 );
 
 /// On a flow, the first needs no grant.
@@ -298,5 +299,27 @@ fn task_keeps_its_await_level_for_its_next_calls(back_end: &BackEnd) {
             wake_count < NESTED_COUNT * 3 / 2,
             "wake_count = {wake_count}"
         );
+    });
+}
+
+fn calls_that_a_task_leaves_unread_do_not_use_up_its_await_levels(back_end: &BackEnd) {
+    let length = REPLY_LENGTHS[1];
+    let [client, server] = [(); 2].map(|()| bind_endpoint(back_end, &create_config(length)));
+    let (address, reply) = (server.get_info().address, Bytes::from(vec![7; length]));
+    serve_while(&server, &reply, || {
+        let waker = Waker::from(Arc::new(CountingWaker(0.into(), thread::current())));
+        let (mut context, mut unread_calls) = (Context::from_waker(&waker), Vec::new());
+        for _ in 0..CALL_COUNT {
+            let [mut unread_call, mut call] = [(); 2].map(|()| client.call(address, b"").unwrap());
+            _ = unread_call.poll_reply(&mut context);
+            unread_calls.push(unread_call);
+            let outcome = loop {
+                match call.poll_reply(&mut context) {
+                    Poll::Ready(outcome) => break outcome,
+                    Poll::Pending => thread::park(),
+                }
+            };
+            outcome.unwrap();
+        }
     });
 }

@@ -4,7 +4,7 @@
 //!
 //! A future that has been polled may never be polled again, and its reply then stays unread in the margin. If that
 //! fills and nothing is read, the pending calls are woken, and those that are polled again get the next await level.
-//! Their tasks keep that level for one call at a time.
+//! Their tasks keep the second level for one call at a time.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -27,6 +27,10 @@ use crate::read_clock;
 const SCARCE_BIT: usize = 1 << (usize::BITS - 1);
 /// How long no reply must be read before the pending calls are woken, and again before their level is raised.
 const CHECK_INTERVAL_NS: Nanos = 2_000_000;
+
+/// The only level that a task keeps. The calls that inherit it may stay unread, so the higher margins must remain
+/// for calls that are polled again.
+const TASK_LEVEL: u8 = 2;
 
 /// Beyond this many entries, [`RaisedTasks`] starts again.
 const MAX_RAISED_TASKS: usize = 4096;
@@ -223,7 +227,10 @@ impl Channel {
         } = &mut *state;
         for slot in slots.iter_mut() {
             if let Progress::Pending(waker @ Some(_), level) = &mut slot.state {
-                if let Some(waker) = waker.as_ref().filter(|_| min_level > 1.max(*level)) {
+                if let Some(waker) = waker
+                    .as_ref()
+                    .filter(|_| min_level == TASK_LEVEL && *level < min_level)
+                {
                     raised_tasks.insert_task(waker, min_level, slot.tag);
                 }
                 if *level < min_level || is_repeated {
