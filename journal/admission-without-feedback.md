@@ -47,7 +47,7 @@ A test on real processes then found what the seeds did not draw.
 
 | Wrong guess | Failure | Change |
 | --- | --- | --- |
-| A new kernel connection needs no rule of its own | Its slow start at a round trip of 100 ms refused 730 to 1,010 sends | Its 400 ms are back |
+| A new kernel connection needs no rule of its own | Its slow start at a round trip of 100 ms refused 730 to 1,010 sends | Its 400 ms are back. A connection that idles first [is still refused](bugs/overload-limit-misses-targets.md) |
 | The capacity never rises much in an overload | After a reader of 30 to 80 messages a second had become fast, bursts stayed refused | The overload ends when the queue empties without a wait, or the rate exceeds the capacity by 30% |
 | A gap of 400 ms is an outage | Twice the capacity, in a burst every 500 ms, waited 4.9 s | Only if it is twice the previous gap |
 

@@ -361,6 +361,28 @@ fn overload_with_rare_bursts_or_batches_is_refused_before_messages_expire() {
 }
 
 #[test]
+#[should_panic(expected = "journal/bugs/overload-limit-misses-targets.md")]
+fn overload_of_a_reader_with_late_receipts_is_refused_before_messages_expire() {
+    let totals = [(1000, 0), (1, 2000)].map(|(batch_interval_ms, deferral_ms)| {
+        let mut simulation = Simulation::new(0);
+        simulation.parameters = Parameters {
+            capacity: 500.0 / SECOND as f64,
+            burst_interval_ns: MILLISECOND,
+            batch_interval_ns: batch_interval_ms * MILLISECOND,
+            deferral_ns: [0, deferral_ms * MILLISECOND],
+            one_way_delay_ns: 0,
+            timeout_ns: 5 * SECOND,
+            ..simulation.parameters
+        };
+        simulation.run_load(Load::Open(2.4), 14 * SECOND)
+    });
+    assert!(
+        totals.iter().all(|each| each.failed_count == 0),
+        "journal/bugs/overload-limit-misses-targets.md: {totals:?}"
+    );
+}
+
+#[test]
 fn load_below_the_capacity_loses_nothing_at_its_start_a_step_or_a_stall() {
     check_seeds(|simulation| {
         (0..3).find_map(|_| {
