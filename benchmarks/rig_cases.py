@@ -1,0 +1,110 @@
+#!/usr/bin/env python3
+"""Runs cases of the rig at full size, and prints a short summary of each.
+
+A case is a string of options that are added to the main job's, such as "--cores 8 --tls".
+docs/rig.md defines the fields.
+"""
+
+import argparse
+import json
+import shlex
+import statistics
+import subprocess
+from collections import Counter
+from typing import Any
+
+MAIN_JOB = {
+    "--peers": "799",
+    "--attach": "vhost",
+    "--cores": "8",
+    "--link-gbps": "25",
+    "--load": "0.8",
+    "--duration-ms": "10000",
+}
+# A slice's longest pass counts as the engine's own if its threads had no CPU for less than this share of it.
+MAX_SUSPENDED_SHARE = 0.25
+
+Report = dict[str, Any]
+
+
+def run_case(binary: str, case: str) -> Report:
+    options = shlex.split(case)
+    defaults = [word for pair in MAIN_JOB.items() if pair[0] not in options for word in pair]
+    command = [binary, "bench", "--json", *defaults, *options]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    if not result.stdout:
+        raise SystemExit(f"{shlex.join(command)} exited with {result.returncode}: {result.stderr}")
+    report: Report = json.loads(result.stdout)
+    return report
+
+
+def format_latency(latency_us: float | None) -> str:
+    return "inf" if latency_us is None else f"{latency_us:.0f}"
+
+
+def find_longest_pass_us(report: Report) -> int:
+    hosts = [entry["host"] for entry in report["slices"]]
+    passes = [(host.get("longest_pass_us") or 0, host["counters"].get("suspended_us", 0)) for host in hosts]
+    own_us = [pass_us for pass_us, suspended_us in passes if suspended_us < MAX_SUSPENDED_SHARE * pass_us]
+    return int(max(own_us, default=0))
+
+
+def summarize_result(report: Report) -> str:
+    messages, latency = report["messages"], report["short_latency_us"]
+    errors = [
+        f"{name}={count}"
+        for name in ("refused", "failed", "duplicated", "corrupted")
+        if (count := messages[name])
+    ]
+    return " ".join(
+        [
+            "holds" if report["holds"] else "FAILS",
+            f"use={report['link_utilization']:.2f}",
+            f"p50={format_latency(latency['p50'])}",
+            f"p99={format_latency(latency['p99'])}",
+            f"idle={format_latency(report['idle_latency_us']['p99'])}",
+            f"pass={find_longest_pass_us(report)}",
+            f"suspended={report['suspended_time_ratio']:.2%}",
+            *errors,
+        ]
+    )
+
+
+def summarize_causes(report: Report) -> list[str]:
+    lines = []
+    if cores := report.get("core_time"):
+        shares = {
+            name: statistics.mean(core["shares"][name] for core in cores) for name in cores[0]["shares"]
+        }
+        lines.append("% " + " ".join(f"{name}={100 * share:.0f}" for name, share in shares.items()))
+    if breakdown := report.get("latency_breakdown"):
+        typical, tail = breakdown["typical"]["parts_us"], breakdown["around_p99"]["parts_us"]
+        lines.append("us " + " ".join(f"{name}={typical[name]:.0f}/{tail[name]:.0f}" for name in typical))
+    refusals: Counter[str] = Counter()
+    for entry in report["slices"]:
+        for part in ("host", "nic", "peers"):
+            for name, count in entry[part]["counters"].items():
+                if name.startswith("refused_") or name == "network_drops":
+                    refusals[f"{part}.{name}"] += count
+    if refusals:
+        lines.append(" ".join(f"{name}={count}" for name, count in refusals.items()))
+    return lines
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--causes", action="store_true", help="add core time, typical/p99 latency parts and refusals"
+    )
+    parser.add_argument("binary", help="a tframe binary with the dpdk feature")
+    parser.add_argument("cases", nargs=argparse.REMAINDER, help="one argument for each case")
+    arguments = parser.parse_args()
+    for case in arguments.cases:
+        report = run_case(arguments.binary, case)
+        print(f"{case}: {summarize_result(report)}", flush=True)
+        if arguments.causes:
+            print(*(f"  {line}" for line in summarize_causes(report)), sep="\n", flush=True)
+
+
+if __name__ == "__main__":
+    main()
