@@ -21,8 +21,6 @@ MAIN_JOB = {
     "--load": "0.8",
     "--duration-ms": "10000",
 }
-# A slice's longest pass counts as the engine's own if its threads had no CPU for less than this share of it.
-MAX_SUSPENDED_SHARE = 0.25
 
 Report = dict[str, Any]
 
@@ -42,11 +40,12 @@ def format_latency(latency_us: float | None) -> str:
     return "inf" if latency_us is None else f"{latency_us:.0f}"
 
 
-def find_longest_pass_us(report: Report) -> int:
+def format_longest_pass(report: Report) -> str:
+    """Returns a range in µs, because a slice's suspensions may or may not have struck its longest pass."""
     hosts = [entry["host"] for entry in report["slices"]]
     passes = [(host.get("longest_pass_us") or 0, host["counters"].get("suspended_us", 0)) for host in hosts]
-    own_us = [pass_us for pass_us, suspended_us in passes if suspended_us < MAX_SUSPENDED_SHARE * pass_us]
-    return int(max(own_us, default=0))
+    least_us = max(max(pass_us - suspended_us, 0) for pass_us, suspended_us in passes)
+    return f"{least_us}..{max(pass_us for pass_us, _ in passes)}"
 
 
 def summarize_result(report: Report) -> str:
@@ -63,7 +62,7 @@ def summarize_result(report: Report) -> str:
             f"p50={format_latency(latency['p50'])}",
             f"p99={format_latency(latency['p99'])}",
             f"idle={format_latency(report['idle_latency_us']['p99'])}",
-            f"pass={find_longest_pass_us(report)}",
+            f"pass={format_longest_pass(report)}",
             f"suspended={report['suspended_time_ratio']:.2%}",
             *errors,
         ]

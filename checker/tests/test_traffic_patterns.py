@@ -10,7 +10,7 @@ from tframe_checker.cluster import APPLICATIONS
 from tframe_checker.daemon import Daemon
 from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab, Pair
-from tframe_checker.load import Load, by_address, by_name, mix_lengths
+from tframe_checker.load import Destination, Load, by_address, by_name, mix_lengths
 from tframe_checker.network import SYN_ONLY, Network
 from tframe_checker.process import PIPE_BYTES, PipeProcess
 from tframe_checker.record import PENDING, REFUSED
@@ -35,13 +35,40 @@ def check_recovery_time(lab: Lab, pair: Pair, start: float, end: float) -> None:
     require_promise(end - start - delay_s < RECOVERY_S, f"the recovery took {end - start:.3f} s")
 
 
+def check_send(lab: Lab, pair: Pair, sender: PipeProcess, destination: Destination) -> None:
+    record = lab.cluster.record
+    index = lab.cluster.send(sender, destination, 100)
+    require_confirmed(lab, [index])
+    check_recovery_time(lab, pair, record.submit_times[index], record.outcome_times[index])
+
+
 def check_progress(lab: Lab, pair: Pair) -> None:
     """Sends once in each direction. The server is first, because the client's send would dial for it."""
-    record = lab.cluster.record
     for sender, destination in reversed(pair.directions):
-        index = lab.cluster.send(sender, destination, 100)
-        require_confirmed(lab, [index])
-        check_recovery_time(lab, pair, record.submit_times[index], record.outcome_times[index])
+        check_send(lab, pair, sender, destination)
+
+
+def check_progress_after_overload(lab: Lab, pair: Pair, load: Load) -> None:
+    """As check_progress, but the client's send may be refused until the backlog of its load has drained.
+
+    The limit on the recovery counts from the first of those sends.
+    """
+    cluster, record = lab.cluster, lab.cluster.record
+    check_send(lab, pair, pair.server, pair.to_client)
+    index = cluster.send(pair.client, pair.to_server, 100)
+    start = record.submit_times[index]
+    while cluster.wait_for_outcome(index) == REFUSED:
+        submitted_at = record.submit_times[index]
+        has_backlog = any(
+            record.outcomes[other] is PENDING or record.outcome_times[other] > submitted_at
+            for other in load.indices
+        )
+        require_promise(has_backlog, record.describe_message(index))
+        check_recovery_time(lab, pair, start, record.outcome_times[index])
+        cluster.run_for(0.01)
+        index = cluster.send(pair.client, pair.to_server, 100)
+    require_confirmed(lab, [index])
+    check_recovery_time(lab, pair, start, record.outcome_times[index])
 
 
 def run_outage(lab: Lab, network: Network, duration_s: float) -> None:
@@ -133,12 +160,13 @@ def test_late_reader_gets_every_message_across_outages(
             server.resume_reading()
             time.sleep(0.004)
     cluster.stop_loads()
-    check_progress(lab, pair)
+    check_progress_after_overload(lab, pair, load)
     record = cluster.record
     for index in load.indices:
         # An overloaded reader may cause a refusal, but not the failure of an accepted message.
         if record.timeouts_ms[index] == LONG_TIMEOUT_MS and cluster.wait_for_outcome(index) != REFUSED:
             require_confirmed(lab, [index])
+    check_progress(lab, pair)
     cluster.check_promises(allow_failures=True)
 
 

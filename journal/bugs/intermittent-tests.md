@@ -16,6 +16,7 @@ Found by CI, and by model-run repetitions of the suites under CPU load. In each 
 | `try_recv_returns_the_whole_backlog` | 256 of 500 messages | `try_recv` waits at most 50 ms for its engine, as documented, and the engine had no core. On one core at niceness 15 beside three busy loops, 15 of 60 runs failed, each at the end of a window | A `None` in under 50 ms fails the test at once. After a longer wait it starts over, and one of ten backlogs must be complete |
 | `test_framing_survives_sequence_randomization` | One INVALID packet | A wait for a core causes [a second dial](pause-causes-second-syn.md), whose end is INVALID: a second RST for a repeated SYN, a SYN-ACK that crosses a RST, or a RST with an old sequence number. 220 runs under load passed. With stops of 2 to 60 ms in the three processes, 8 of 96 failed, and each capture has one of these. No packet of the flow itself was dropped | Niceness -20 for it and three other tests that count INVALID packets, with the same assertions and load |
 | `test_simulator_mutations.py` | No mutant was caught after `test_mutations.py` had run | Both used `target/mutants`, and cargo reused the other suite's binary | Its own target directory |
+| `test_late_reader_gets_every_message_across_outages` | The send after the load was refused, in a CI run and in 1 of 60 repetitions | It followed the load's end by milliseconds. In the traced case the queue had grown from 91 to 148 messages while the reader took 76 a second, and the guarantees require a refusal from 125 ms of work on. The reader's last batch looked like every earlier one, so no rule can tell that it has recovered. The first admission rule passed only because it never refused for a periodic reader, whose sends then timed out | That send may be refused while the load's backlog is open, and is then repeated. The limit of 1 s counts from the first attempt. A second check, after the backlog has drained, allows no refusal |
 | Nine property tests | Not seen to fail | They drew new inputs in every run | `.cargo/config.toml` fixes the seed. Before that, each passed 100,000 random cases |
 
 These were found by reading, and not seen to fail:
