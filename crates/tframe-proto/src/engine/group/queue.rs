@@ -300,7 +300,7 @@ impl<T> QueueWriter<T> {
 /// An engine's end of its own queue.
 pub(super) struct QueueReader<T> {
     rings: Vec<RingReader<T>>,
-    /// Is exchanged for the locked batch. It is empty between calls.
+    /// Is exchanged for the locked batch. A large one waits here while the rings' hand-offs run.
     pub spare: Batch<T>,
 }
 
@@ -333,13 +333,16 @@ impl<T> QueueReader<T> {
         }
     }
 
-    /// Moves the queue's contents to `empty`. Unless it `must_wait`, it leaves a locked batch.
+    /// Fills `empty` from `spare`, or else from the queue. Unless it `must_wait`, it leaves a locked batch.
     pub fn take_handoffs(
         &mut self,
         queue: &HandoffQueue<T>,
         empty: &mut Batch<T>,
         must_wait: bool,
     ) {
+        if !self.spare.handoffs.is_empty() {
+            return self.take_spare(empty);
+        }
         let batch = (queue.has_handoffs().then(|| queue.lock_batch(must_wait))).flatten();
         if batch.is_some() {
             self.rings.append(&mut super::lock(&queue.new_rings));
@@ -354,9 +357,14 @@ impl<T> QueueReader<T> {
         queue.has_handoffs.store(false, Release);
         queue.is_full.store(false, Relaxed);
         drop(batch);
-        if !empty.handoffs.is_empty() {
-            return empty.append(&mut self.spare);
+        if empty.handoffs.is_empty() {
+            self.take_spare(empty);
+        } else if self.spare.handoffs.len() <= SPARE_LENGTH {
+            empty.append(&mut self.spare);
         }
+    }
+
+    fn take_spare(&mut self, empty: &mut Batch<T>) {
         std::mem::swap(empty, &mut self.spare);
         let (handoffs, bytes) = (&empty.handoffs[..], &empty.bytes[..]);
         prefetch_range(

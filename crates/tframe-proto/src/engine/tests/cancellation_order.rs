@@ -360,7 +360,59 @@ fn owner_with_an_input_backlog_defers_sends_for_a_limited_time() {
     };
     assert_eq!(count_sends(now, true), (8, true));
     assert_eq!(count_sends(now, false), (64, true));
-    assert_eq!(count_sends(now + 100 * MILLISECOND, true), (928, false));
+    for expected in [(256, true), (256, true), (256, true), (160, false)] {
+        assert_eq!(count_sends(now + 100 * MILLISECOND, true), expected);
+    }
+}
+
+/// The owner's ring has one call, and its locked queue has the others.
+fn create_handoff_backlog(call_count: u64) -> EngineGroup {
+    let mut group = EngineGroup::with_posted_call();
+    group.engines[0].flush_handoffs();
+    group.exchange_handoffs(&[2]);
+    for tags in [1..2, 2..1 + call_count] {
+        group.run_as_side(0, |pair| start_calls(pair, tags, 10));
+        group.engines[0].flush_handoffs();
+    }
+    group
+}
+
+#[test]
+fn backlog_of_outcomes_runs_in_bounded_batches() {
+    let mut group = create_handoff_backlog(1000);
+    group.exchange_handoffs(&[2]);
+    let now = group.pair.now;
+    (0..=1000).for_each(|tag| group.engines[0].cancel(now, get_address(1).into(), tag));
+    group.engines[0].flush_handoffs();
+    // The owner gets the cancellations, and then the caller gets their outcomes.
+    for index in [2, 0] {
+        let (engine, mut counts) = (&mut group.engines[index], Vec::new());
+        while engine.has_handoffs() {
+            let initial_count = engine.get_counters().handoffs_received;
+            engine.handle_timers(now);
+            counts.push(engine.get_counters().handoffs_received - initial_count);
+        }
+        assert_eq!(counts.iter().max(), Some(&256), "{counts:?}");
+        assert_eq!(counts.iter().sum::<u64>(), 1001);
+    }
+}
+
+#[test]
+fn handoffs_behind_a_deferred_backlog_run_before_a_stream_is_read() {
+    let mut group = create_handoff_backlog(1000);
+    let (now, initial_count) = (
+        group.pair.now,
+        group.engines[2].get_counters().handoffs_received,
+    );
+    group.engines[2].handle_timers(now);
+    assert!(group.engines[2].has_deferred_handoffs());
+    for tags in [1001..1002, 1002..2001] {
+        group.run_as_side(0, |pair| start_calls(pair, tags, 10));
+        group.engines[0].flush_handoffs();
+    }
+    let owner = &mut group.engines[2];
+    owner.handle_handoffs(now);
+    assert_eq!(owner.get_counters().handoffs_received, initial_count + 2000);
 }
 
 #[test]
