@@ -47,9 +47,9 @@ fn get_subflow_index(route: Option<Route>) -> u32 {
 impl Engine {
     /// Like [`handle_packet`](Self::handle_packet) for each of `packets`, and faster.
     ///
-    /// A `handler` gets short messages and receipts at once, while no event is queued. Follow with
-    /// [`dispatch_event`](Self::dispatch_event) for the rest. Before each message, its lease is
-    /// compared with `read_clock`, which must return the current time or a later one.
+    /// A `handler` gets short messages and receipts at once, while no event is queued, and long messages
+    /// between two packets. Follow with [`dispatch_event`](Self::dispatch_event) for the rest. Before each
+    /// message, its lease is compared with `read_clock`, which must return the current time or a later one.
     #[inline]
     pub fn handle_packets<'a>(
         &mut self,

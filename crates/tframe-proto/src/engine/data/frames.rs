@@ -446,6 +446,7 @@ impl Engine {
             )
         {
             self.bulk.admission.record_completion(message.data.len());
+            self.data.is_dispatch_due |= self.delivery.events.can_bypass();
             self.queue_message(now, id, ticket, message.data);
         }
         Ok(())

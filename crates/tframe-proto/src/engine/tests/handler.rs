@@ -127,6 +127,21 @@ fn request_is_lent_only_with_a_valid_lease_and_an_empty_queue() {
 }
 
 #[test]
+fn short_request_behind_a_long_one_is_lent() {
+    let mut pair = create_connected_pair();
+    let (now, mut packets) = (pair.now, Vec::new());
+    for (tag, length) in [(1, 3000), (2, 10)] {
+        start_call(&mut pair, tag, &vec![0; length]);
+        packets.extend(transmit_packets(&mut pair, 0));
+    }
+    let mut recorder = Recorder::default();
+    let packets = packets.iter().map(|packet| (&packet[..], true, u64::MAX));
+    pair.engines[1].handle_packets(now, packets, Some(&mut recorder), || now);
+    assert_eq!(recorder.request_count, 2);
+    assert!(!pair.engines[1].has_events());
+}
+
+#[test]
 fn receipts_of_replies_keep_up_when_request_records_are_full() {
     let mut pair = create_connected_pair();
     let mut recorders: [Recorder; 2] = Default::default();
