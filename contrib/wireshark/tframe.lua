@@ -52,6 +52,7 @@ local frame_layouts = {
     [48] = { "HoldingTime", "holding_ns" },
     [49] = { "Deferred", "deferred_count" },
     [50] = { "Await", "number", "await_level" },
+    [51] = { "Backlog" },
     [OFFER] = {
         "Offer", "body_length", "lowest_version", "highest_version", "offer_flags", "window_scale",
         "segment_size", "nonce", "echoed_nonce",

@@ -160,6 +160,7 @@ impl Engine {
             Some(&PADDING) => reader.skip_padding(),
             _ => match reader.read_frame() {
                 Some(Frame::Padding) => {}
+                Some(Frame::Backlog) => self.handle_backlog_report(recipient.now, index),
                 frame => self.handle_control_frame(recipient.now, index, frame, position)?,
             },
         }
@@ -589,6 +590,9 @@ impl Engine {
                 };
                 session.record_grant_arrival(&self.bulk.link_state);
                 session.handle_grant(now, number, slot, limit);
+                self.bulk.grants.check_update(index, session);
+                self.data.subflows.resume_output(index);
+                return Ok(());
             }
 
             Some(Frame::HoldingTime(duration)) => session.handle_holding_time(duration),

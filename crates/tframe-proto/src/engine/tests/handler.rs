@@ -183,3 +183,38 @@ fn superseded_endpoint_delivers_nothing_that_arrives_later() {
         );
     }
 }
+
+/// Makes a call every 100 µs for 40 ms to a server that reads each packet after 2 ms. Returns the caller's packets
+/// in the second half.
+fn count_packets_to_slow_server(has_input_backlog: bool) -> usize {
+    let mut pair = create_connected_pair();
+    let mut recorders: [Recorder; 2] = Default::default();
+    let (mut ring, mut packet_count) = (std::collections::VecDeque::new(), 0);
+    for step in 0..500 {
+        let now = pair.now;
+        if step < 400 {
+            start_call(&mut pair, step, &[0; 10]);
+        }
+        for packet in transmit_packets(&mut pair, 0) {
+            ring.push_back((now + 2 * MILLISECOND, packet));
+            packet_count += usize::from((200..400).contains(&step));
+        }
+        while let Some((_, packet)) = ring.pop_front_if(|entry| entry.0 <= now) {
+            let packets = std::iter::once((&packet[..], true, u64::MAX));
+            pair.engines[1].handle_packets(now, packets, Some(&mut recorders[1]), || now);
+        }
+        pair.engines[1].set_input_backlog(now, has_input_backlog);
+        let packets = transmit_packets(&mut pair, 1);
+        let packets = packets.iter().map(|packet| (&packet[..], true, u64::MAX));
+        pair.engines[0].handle_packets(now, packets, Some(&mut recorders[0]), || now);
+        pair.now += 100 * MICROSECOND;
+    }
+    assert_eq!(recorders[0].replies.len(), 400);
+    packet_count
+}
+
+#[test]
+fn caller_coalesces_requests_only_for_a_server_that_reports_a_backlog() {
+    let counts = [false, true].map(count_packets_to_slow_server);
+    assert!(counts[0] >= 200 && counts[1] <= 25, "{counts:?}");
+}
