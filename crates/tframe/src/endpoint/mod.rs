@@ -6,6 +6,7 @@ mod direct;
 mod inbox;
 mod outcome;
 mod pacer;
+mod polling_task;
 mod receivers;
 mod runner;
 mod service;
@@ -427,7 +428,7 @@ impl Endpoint {
             let deadline = operation.compute_deadline(now, timeout_ns);
             let submit =
                 || shard.try_submit(operation, &target, payload, deadline, self.is_fail_fast);
-            if let Some(tag) = self.get_shared().poll_around(now, submit) {
+            if let Some(tag) = self.threads.shared.poll_around(now, submit) {
                 return Ok(Ticket::new(shard.clone(), tag));
             }
         }

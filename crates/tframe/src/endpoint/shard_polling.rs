@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use tframe_proto::Nanos;
 
 use super::channel::{Channel, get_thread_shard};
+use super::polling_task::PollingTaskSlot;
 use super::shared::Shared;
 use crate::read_clock;
 
@@ -16,7 +17,6 @@ const POLL_INTERVAL_NS: Nanos = 4_000;
 const RECENT_POLL_NS: Nanos = 1_000_000;
 
 /// The polling of the shards with one index, across the engines.
-#[derive(Default)]
 #[repr(align(128))]
 pub(super) struct ShardPolling {
     poll_time: AtomicU64,
@@ -24,9 +24,27 @@ pub(super) struct ShardPolling {
     prefetched_mask: AtomicU64,
     /// The engine that the next dequeue tries first.
     pub(super) next_engine: AtomicUsize,
+    pub(super) task_slot: PollingTaskSlot,
 }
 
 impl ShardPolling {
+    pub(super) fn new(spin_us: u64) -> Self {
+        Self {
+            poll_time: AtomicU64::new(0),
+            prefetched_mask: AtomicU64::new(0),
+            next_engine: AtomicUsize::new(0),
+            task_slot: PollingTaskSlot::new(spin_us),
+        }
+    }
+
+    /// Records a poll at `now`, and returns the time of the previous one.
+    #[inline]
+    pub(super) fn replace_poll_time(&self, now: Nanos) -> Nanos {
+        let previous_time = self.poll_time.load(Relaxed);
+        self.poll_time.store(now, Relaxed);
+        previous_time
+    }
+
     pub(super) fn is_recently_polled(&self) -> bool {
         read_clock() < self.poll_time.load(Relaxed) + RECENT_POLL_NS
     }
@@ -38,7 +56,7 @@ impl Shared {
     /// Each cache line from an engine takes about as long as a submission. So the positions are loaded
     /// during this one, and the completions that they show are read at the start of the next.
     #[inline(always)]
-    pub(super) fn poll_around<T>(&self, now: Nanos, submit: impl FnOnce() -> T) -> T {
+    pub(super) fn poll_around<T>(self: &Arc<Self>, now: Nanos, submit: impl FnOnce() -> T) -> T {
         let shard_index = get_thread_shard();
         let polling = &self.shard_pollings[shard_index];
         let is_due = now >= polling.poll_time.load(Relaxed) + POLL_INTERVAL_NS;
@@ -53,6 +71,9 @@ impl Shared {
         let output = submit();
         if is_due {
             (polling.prefetched_mask).store(self.prefetch_completions(shard_index), Relaxed);
+        }
+        if polling.task_slot.is_spawn_due(now) {
+            self.spawn_polling_task(now, shard_index);
         }
         output
     }

@@ -248,3 +248,29 @@ fn burst_beyond_the_queues_of_a_shard_is_delivered() {
         assert_eq!(fixture.complete_future(call).unwrap(), &[index; 1000][..]);
     }
 }
+
+#[test]
+fn runtime_reads_the_completions_of_its_shard_and_then_stops_polling() {
+    let mut fixture = Fixture::new();
+    let runtime = (tokio::runtime::Builder::new_current_thread().build()).unwrap();
+    let expired_endpoint = fixture.endpoint.with_timeout(Duration::ZERO);
+    let mut receipt = {
+        let _context = runtime.enter();
+        expired_endpoint.send(fixture.address, b"").unwrap()
+    };
+    drop(expired_endpoint);
+    let submit_time = read_clock();
+    while read_clock() == submit_time {}
+    // The engine publishes the failure, and does not serve the shards.
+    let runner = get_runner(&mut fixture.worker.runner);
+    while runner.apply_queued_commands() > 0 {}
+    (runner.adapter.reporter.shards.queues.iter_mut())
+        .for_each(|queue| queue.completions.flush_without_wake());
+    assert!(poll_once(Pin::new(&mut receipt)).is_pending());
+    let deadline = get_deadline(TIMEOUT);
+    while runtime.metrics().num_alive_tasks() > 0 {
+        assert!(read_clock() < deadline, "the task outlasts {TIMEOUT:?}");
+        runtime.block_on(tokio::task::yield_now());
+    }
+    assert!(poll_once(Pin::new(&mut receipt)).is_ready());
+}
