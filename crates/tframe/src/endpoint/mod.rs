@@ -523,7 +523,10 @@ impl Endpoint {
             }
             let listener = shared.notifications.receivers.create_listener(shard_index);
             match shared.pop_message(shard_index, is_confirmed) {
-                None if !shared.is_closed() => listener.await,
+                None if !shared.is_closed() => {
+                    shard_index.inspect(|&index| shared.notifications.receivers.record_wait(index));
+                    listener.await
+                }
                 message => return message,
             }
         }

@@ -18,6 +18,8 @@ pub(super) struct Receivers {
     /// The receivers without a shard.
     arrival: Event,
     shard_arrivals: [CachePadded<Event>; SHARD_COUNT],
+    /// How often a receiver of each shard has found no message.
+    wait_counts: [CachePadded<AtomicUsize>; SHARD_COUNT],
     /// The shards in which a receiver has ever waited.
     listened_mask: AtomicU8,
     /// The task that receives from each shard, as the address in its waker.
@@ -34,6 +36,18 @@ impl Receivers {
             self.listened_mask.fetch_or(1 << index, SeqCst);
         }
         self.shard_arrivals[index].listen()
+    }
+
+    /// Records that a receiver of the shard with `shard_index` waits for its listener.
+    #[inline]
+    pub(super) fn record_wait(&self, shard_index: usize) {
+        let count = &self.wait_counts[shard_index];
+        count.store(count.load(Relaxed).wrapping_add(1), Relaxed);
+    }
+
+    /// Returns a number that `record_wait` changes.
+    pub(super) fn count_waits(&self) -> usize {
+        (self.wait_counts.iter()).fold(0, |sum, count| sum.wrapping_add(count.load(Relaxed)))
     }
 
     fn list_shard_events(&self) -> impl Iterator<Item = &Event> {

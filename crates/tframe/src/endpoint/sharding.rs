@@ -51,6 +51,8 @@ pub(super) struct Sharding {
     interval_start: Nanos,
     /// Commands since `interval_start`.
     command_count: usize,
+    /// The receivers' waits, as last counted during a backlog.
+    wait_count: usize,
 }
 
 impl Sharding {
@@ -69,6 +71,7 @@ impl Sharding {
             clock_lag_ns: 0,
             interval_start: 0,
             command_count: 0,
+            wait_count: 0,
         }
     }
 
@@ -157,6 +160,12 @@ impl Sharding {
             false => 0,
         };
         reporter.shards.set_receivers(receiver_mask);
+        if reporter.has_backlog() {
+            let wait_count = receivers.count_waits();
+            if std::mem::replace(&mut self.wait_count, wait_count) != wait_count {
+                reporter.record_starved_receiver();
+            }
+        }
         let mut moved_count = 0;
         for (index, queue) in reporter.shards.queues.iter_mut().enumerate() {
             let (shard, timers) = (&channel.list_shards()[index], &mut self.timers[index]);

@@ -26,6 +26,10 @@ pub(super) struct Window {
     dequeue_count: usize,
     /// Whether the current batch has returned a message to the engine.
     has_requeues: bool,
+    /// Whether a receiver has found no message since the last batch, while the engine had more.
+    pub(super) has_starved_receiver: bool,
+    /// How many dequeues must precede the next growth for such a receiver. It sees the last one only after them.
+    growth_delay: usize,
     /// The duration of the engine's last pass. The application must have work for two of them.
     pub(super) pass_ns: Nanos,
 }
@@ -41,6 +45,8 @@ impl Window {
             measured_since: None,
             dequeue_count: 0,
             has_requeues: false,
+            has_starved_receiver: false,
+            growth_delay: 0,
             pass_ns: 0,
         }
     }
@@ -85,17 +91,26 @@ impl Window {
             .saturating_sub(self.is_copied(length).into());
         self.byte_count = self.byte_count.saturating_sub(length);
         self.dequeue_count += usize::from(!is_requeued);
+        self.growth_delay = self.growth_delay.saturating_sub((!is_requeued).into());
         self.has_requeues |= is_requeued;
     }
 
     /// Follows a batch of dequeues. The window doubles if the application emptied it while the engine
     /// `has_backlog`, and otherwise follows the application's rate. A requeue is no work of the application.
+    ///
+    /// Several receivers never empty it at once, so it also doubles for one that has starved. Their rate
+    /// would otherwise follow the window down whenever a message takes longer than the target to reach them.
     pub(super) fn adjust_limit(&mut self, now: Nanos, has_backlog: bool) {
         let target_ns = TARGET_NS.max(2 * self.pass_ns);
         let has_requeues = std::mem::take(&mut self.has_requeues);
+        let is_starved = std::mem::take(&mut self.has_starved_receiver) && self.growth_delay == 0;
         let limit = match self.measured_since {
             _ if self.message_count == 0 && !has_requeues => {
                 self.sender_limit << u8::from(has_backlog)
+            }
+            _ if is_starved && !has_requeues => {
+                self.growth_delay = self.message_count;
+                2 * self.sender_limit
             }
             Some(start) if now < start + MEASUREMENT_NS => return,
             Some(start) => ((self.dequeue_count as u64 * target_ns).div_ceil(now - start) as usize)
@@ -148,6 +163,27 @@ mod tests {
             window.adjust_limit(now, true);
         }
         assert_eq!(window.get_sender_limit(), MIN_SENDER_LIMIT);
+    }
+
+    /// The receivers are fast, and each message takes four times the target to reach them.
+    #[test]
+    fn window_grows_for_starved_receivers_that_never_empty_it() {
+        let (mut window, mut now) = (Window::new(), 0);
+        for _ in 0..100 {
+            while !window.is_full() {
+                window.add_message(600);
+            }
+            now += 2 * TARGET_NS;
+            (0..window.get_message_count() / 2).for_each(|_| window.remove_message(600, false));
+            let previous_limit = window.get_sender_limit();
+            window.has_starved_receiver = true;
+            window.adjust_limit(now, true);
+            // No second growth precedes the dequeues of the messages that the first has found.
+            window.has_starved_receiver = true;
+            window.adjust_limit(now, true);
+            assert!(window.get_sender_limit() <= 2 * previous_limit);
+        }
+        assert_eq!(window.get_sender_limit(), MAX_SENDER_LIMIT);
     }
 
     #[test]
