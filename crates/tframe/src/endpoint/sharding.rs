@@ -51,6 +51,8 @@ pub(super) struct Sharding {
     interval_start: Nanos,
     /// Commands since `interval_start`.
     command_count: usize,
+    /// The channel's count of switches at that time.
+    start_switch_count: usize,
     /// The receivers' waits, as last counted during a backlog.
     wait_count: usize,
 }
@@ -71,6 +73,7 @@ impl Sharding {
             clock_lag_ns: 0,
             interval_start: 0,
             command_count: 0,
+            start_switch_count: 0,
             wait_count: 0,
         }
     }
@@ -93,28 +96,36 @@ impl Sharding {
         may_open: bool,
     ) {
         self.command_count += command_count;
-        let interval_ns = match self.channel.has_open_shards() {
+        let is_open = self.channel.has_open_shards();
+        let interval_ns = match is_open {
             true => USAGE_INTERVAL_NS,
             false => CONTENTION_INTERVAL_NS,
         };
-        if now >= self.interval_start + interval_ns {
-            self.end_interval(now, runner, may_open);
+        // A load that starts at its full rate builds a backlog in the rest of the interval.
+        let is_contended = may_open && !is_open && command_count > 0 && self.is_contended(now);
+        if is_contended || now >= self.interval_start + interval_ns {
+            self.end_interval(now, runner, is_contended);
         }
     }
 
+    #[inline]
+    fn is_contended(&self, now: Nanos) -> bool {
+        let interval_count = (now - self.interval_start) / CONTENTION_INTERVAL_NS;
+        let min_switch_count = MIN_SWITCH_COUNT * interval_count.max(1) as usize;
+        self.command_count >= min_switch_count
+            && (self.channel.get_switch_count()).wrapping_sub(self.start_switch_count)
+                >= min_switch_count
+    }
+
     #[cold]
-    fn end_interval(&mut self, now: Nanos, runner: &mut Runner, may_open: bool) {
-        let elapsed_ns = now - std::mem::replace(&mut self.interval_start, now);
+    fn end_interval(&mut self, now: Nanos, runner: &mut Runner, is_contended: bool) {
+        (self.interval_start, self.start_switch_count) = (now, self.channel.get_switch_count());
         let command_count = std::mem::take(&mut self.command_count);
-        let min_switch_count = MIN_SWITCH_COUNT * (elapsed_ns / CONTENTION_INTERVAL_NS) as usize;
         if self.channel.has_open_shards() {
             if command_count < MIN_COMMAND_COUNT {
                 self.channel.suspend_shards();
             }
-        } else if command_count >= min_switch_count
-            && self.channel.take_switch_count().min(command_count) >= min_switch_count
-            && may_open
-        {
+        } else if is_contended {
             self.open_shards(runner);
         } else if runner.has_shards()
             && (runner.adapter.reporter.shards.queues.iter_mut())

@@ -134,7 +134,9 @@ impl Shared {
             channels,
             notifications,
             next_channel: CachePadded::default(),
-            shard_pollings: std::array::from_fn(|_| ShardPolling::new(pollers[0].get_config().spin_us)),
+            shard_pollings: std::array::from_fn(|_| {
+                ShardPolling::new(pollers[0].get_config().spin_us)
+            }),
             open_engine_count: pollers.len().into(),
             monitor: pollers[0].get_monitor(),
             ready_time: pollers[0].get_ready_time(),

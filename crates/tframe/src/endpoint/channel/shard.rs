@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{OnceLock, Weak};
 
+use crossbeam_utils::CachePadded;
 use tframe_io::queue::{Urgency, Watcher};
 use tframe_proto::{Limits, Nanos, Payload, SHORT_MESSAGE_BYTES};
 
@@ -80,22 +81,9 @@ pub(super) struct ShardSet {
     is_open: AtomicBool,
     /// Whether the primary channel has so many replies that it must check the sender of each request.
     may_refuse_replies: AtomicBool,
-}
-
-/// Counts how often consecutive submissions come from different threads.
-#[derive(Default)]
-pub(super) struct ContentionMeter {
-    last_thread: usize,
-    switch_count: usize,
-}
-
-impl ContentionMeter {
-    #[inline(always)]
-    pub(super) fn record_submission(&mut self) {
-        let thread = get_thread_key();
-        self.switch_count +=
-            usize::from(std::mem::replace(&mut self.last_thread, thread) != thread);
-    }
+    /// How often consecutive submissions have come from different threads. Written under the lock, and read
+    /// without it, because the contending threads hardly ever leave it free.
+    switch_count: CachePadded<AtomicUsize>,
 }
 
 /// The side of the primary channel.
@@ -131,11 +119,19 @@ impl Channel {
             .then(|| self.list_shards().get(get_thread_shard()))?
     }
 
-    /// Returns how often the submitting thread has changed since the last call.
-    pub(in crate::endpoint) fn take_switch_count(&self) -> usize {
-        (self.state.try_lock()).map_or(0, |mut state| {
-            std::mem::take(&mut state.contention.switch_count)
-        })
+    /// Follows a submission of the calling thread.
+    #[inline(always)]
+    pub(super) fn record_submitter(&self, state: &mut State) {
+        let thread = get_thread_key();
+        if std::mem::replace(&mut state.last_submitter, thread) != thread {
+            (self.shards.switch_count).store(self.get_switch_count().wrapping_add(1), Relaxed);
+        }
+    }
+
+    /// Returns how often the submitting thread has changed.
+    #[inline]
+    pub(in crate::endpoint) fn get_switch_count(&self) -> usize {
+        self.shards.switch_count.load(Relaxed)
     }
 
     /// Creates the shards, and returns the engine's ends of their queues. Call it once.

@@ -274,3 +274,22 @@ fn runtime_reads_the_completions_of_its_shard_and_then_stops_polling() {
     }
     assert!(poll_once(Pin::new(&mut receipt)).is_ready());
 }
+
+#[test]
+fn contention_opens_the_shards_before_the_end_of_its_interval() {
+    let mut fixture = Fixture::new();
+    fixture.worker.channel.suspend_shards();
+    let (now, runner) = (
+        get_deadline(TIMEOUT),
+        get_runner(&mut fixture.worker.runner),
+    );
+    fixture.worker.sharding.update_phase(now, runner, 0, true);
+    let send = || fixture.endpoint.send(fixture.address, b"").unwrap();
+    for _ in 0..32 {
+        assert!(!fixture.worker.channel.has_open_shards());
+        std::thread::scope(|scope| scope.spawn(send).join().unwrap());
+        send();
+        (fixture.worker.sharding).update_phase(now + 1, runner, 2, true);
+    }
+    assert!(fixture.worker.channel.has_open_shards());
+}
