@@ -79,6 +79,7 @@ impl PollingTask {
         let polling = &self.shared.shard_pollings[self.shard_index];
         let spin_policy = self.spin_policy.as_mut().expect("only the drop takes it");
         let mut previous_time = 0;
+        (self.shared.notifications.polled_mask).fetch_or(1 << self.shard_index, Relaxed);
         while get_thread_shard() == self.shard_index {
             self.next_spawn_time = 0;
             let now = read_clock();
@@ -99,6 +100,7 @@ impl PollingTask {
 impl Drop for PollingTask {
     fn drop(&mut self) {
         let slot = &self.shared.shard_pollings[self.shard_index].task_slot;
+        (self.shared.notifications.polled_mask).fetch_and(!(1 << self.shard_index), Relaxed);
         let mut spin_policy = slot.spin_policy.lock();
         *spin_policy = self.spin_policy.take();
         slot.spawn_time.store(self.next_spawn_time, Relaxed);

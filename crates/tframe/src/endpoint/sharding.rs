@@ -2,6 +2,7 @@
 //! takes over whatever a thread leaves in one. See `journal/endpoint-shards.md`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tframe_io::queue::Urgency;
 use tframe_proto::{Nanos, SendError};
@@ -21,7 +22,9 @@ const USAGE_INTERVAL_NS: Nanos = 100_000_000;
 const BUSY_TIME_DIVISOR: u64 = 8;
 /// A shard's thread has this long to read a completion, so that the task wakes on that thread.
 const READ_TIMEOUT_NS: Nanos = 16_000;
-/// It gets no such time after this long without a command.
+/// The same for a thread with a polling task, which is busy and not parked.
+const POLLED_READ_TIMEOUT_NS: Nanos = 100_000;
+/// Any other thread gets no such time after this long without a command.
 const THREAD_IDLE_NS: Nanos = 100_000;
 /// The engine's thread reads this many completions at once.
 const READ_LIMIT: usize = 64;
@@ -36,6 +39,8 @@ struct ShardTimers {
     /// The completions before `read_position` must have been read by `read_deadline`.
     read_position: u64,
     read_deadline: Nanos,
+    /// Until then, a polling task postpones that.
+    polled_read_deadline: Nanos,
     dequeue_deadline: Nanos,
     command_position: u64,
     command_time: Nanos,
@@ -62,6 +67,7 @@ impl Sharding {
         let timers = ShardTimers {
             read_position: 0,
             read_deadline: Nanos::MAX,
+            polled_read_deadline: 0,
             dequeue_deadline: Nanos::MAX,
             command_position: 0,
             command_time: 0,
@@ -177,6 +183,7 @@ impl Sharding {
                 reporter.record_starved_receiver();
             }
         }
+        let polled_mask = channel.get_notifications().polled_mask.load(Relaxed);
         let mut moved_count = 0;
         for (index, queue) in reporter.shards.queues.iter_mut().enumerate() {
             let (shard, timers) = (&channel.list_shards()[index], &mut self.timers[index]);
@@ -187,7 +194,8 @@ impl Sharding {
             if queue.has_unpublished {
                 timers.publish_completions(now, queue);
             }
-            if now >= timers.read_deadline {
+            let is_polled = polled_mask >> index & 1 != 0 && now < timers.polled_read_deadline;
+            if now >= timers.read_deadline && !is_polled {
                 timers.read_late_completions(now, queue, shard);
             }
             if std::mem::take(&mut queue.has_dequeues) || queue.message_count == 0 {
@@ -257,6 +265,7 @@ impl ShardTimers {
             let is_idle = now >= self.command_time + THREAD_IDLE_NS;
             self.read_position = queue.completions.get_position();
             self.read_deadline = now + if is_idle { 0 } else { READ_TIMEOUT_NS };
+            self.polled_read_deadline = now + POLLED_READ_TIMEOUT_NS;
         }
     }
 
@@ -268,6 +277,7 @@ impl ShardTimers {
             now + RETRY_INTERVAL_NS
         } else if position < completions.get_position() {
             self.read_position = completions.get_position();
+            self.polled_read_deadline = now + POLLED_READ_TIMEOUT_NS;
             now + READ_TIMEOUT_NS
         } else {
             Nanos::MAX

@@ -44,6 +44,8 @@ pub(super) struct Notifications {
     pub(super) receivers: Receivers,
     /// How many engines have open shards.
     pub(super) sharded_count: AtomicUsize,
+    /// A bit for each shard index whose polling task runs.
+    pub(super) polled_mask: CachePadded<AtomicU8>,
     pub(super) cancellations: Cancellations,
     pub(super) monitor: Monitor,
     pub(super) unread_replies: CachePadded<UnreadReplies>,
@@ -105,6 +107,7 @@ impl Shared {
             owners: (0..owner_count).map(|_| AtomicU8::new(0)).collect(),
             receivers: Receivers::default(),
             sharded_count: AtomicUsize::new(0),
+            polled_mask: CachePadded::default(),
             cancellations: Cancellations::new(pollers.len() * CHANNELS_PER_ENGINE),
             monitor: pollers[0].get_monitor(),
             unread_replies: CachePadded::default(),
