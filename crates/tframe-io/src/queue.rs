@@ -25,7 +25,7 @@ use crate::sys::{self, AtomicU64, CACHE_LINE_BYTES, Mapping, fence};
 pub const MAX_ENTRY_BYTES: usize = 1536;
 
 const BUFFER_BYTES: u64 = sys::QUEUE_BUFFER_BYTES;
-const SMALL_BUFFER_BYTES: u64 = 64 << 10;
+const SMALL_BUFFER_BYTES: u64 = 256 << 10;
 const STAGING_BYTES: usize = 8 << 10;
 const WORD_BYTES: usize = size_of::<u64>();
 /// The words of different writers are two cache lines apart, because processors fetch pairs.
