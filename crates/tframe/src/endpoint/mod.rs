@@ -524,7 +524,8 @@ impl Endpoint {
             let listener = shared.notifications.receivers.create_listener(shard_index);
             match shared.pop_message(shard_index, is_confirmed) {
                 None if !shared.is_closed() => {
-                    shard_index.inspect(|&index| shared.notifications.receivers.record_wait(index));
+                    let receivers = &shared.notifications.receivers;
+                    let _wait = shard_index.map(|index| receivers.begin_shard_wait(index));
                     listener.await
                 }
                 message => return message,

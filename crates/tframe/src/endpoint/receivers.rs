@@ -18,12 +18,21 @@ pub(super) struct Receivers {
     /// The receivers without a shard.
     arrival: Event,
     shard_arrivals: [CachePadded<Event>; SHARD_COUNT],
-    /// How often a receiver of each shard has found no message.
-    wait_counts: [CachePadded<AtomicUsize>; SHARD_COUNT],
+    /// How many receivers of each shard wait for a message.
+    waiter_counts: [CachePadded<AtomicUsize>; SHARD_COUNT],
     /// The shards in which a receiver has ever waited.
     listened_mask: AtomicU8,
     /// The task that receives from each shard, as the address in its waker.
     claims: CachePadded<[AtomicUsize; SHARD_COUNT]>,
+}
+
+pub(super) struct ShardWait<'a>(&'a AtomicUsize);
+
+impl Drop for ShardWait<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Receivers {
@@ -38,16 +47,15 @@ impl Receivers {
         self.shard_arrivals[index].listen()
     }
 
-    /// Records that a receiver of the shard with `shard_index` waits for its listener.
+    /// Counts a receiver of the shard with `shard_index` as waiting, until the result is dropped.
     #[inline]
-    pub(super) fn record_wait(&self, shard_index: usize) {
-        let count = &self.wait_counts[shard_index];
-        count.store(count.load(Relaxed).wrapping_add(1), Relaxed);
+    pub(super) fn begin_shard_wait(&self, shard_index: usize) -> ShardWait<'_> {
+        self.waiter_counts[shard_index].fetch_add(1, Relaxed);
+        ShardWait(&self.waiter_counts[shard_index])
     }
 
-    /// Returns a number that `record_wait` changes.
-    pub(super) fn count_waits(&self) -> usize {
-        (self.wait_counts.iter()).fold(0, |sum, count| sum.wrapping_add(count.load(Relaxed)))
+    pub(super) fn has_shard_waiters(&self) -> bool {
+        (self.waiter_counts.iter()).any(|count| count.load(Relaxed) > 0)
     }
 
     fn list_shard_events(&self) -> impl Iterator<Item = &Event> {

@@ -58,8 +58,6 @@ pub(super) struct Sharding {
     command_count: usize,
     /// The channel's count of switches at that time.
     start_switch_count: usize,
-    /// The receivers' waits, as last counted during a backlog.
-    wait_count: usize,
 }
 
 impl Sharding {
@@ -80,7 +78,6 @@ impl Sharding {
             interval_start: 0,
             command_count: 0,
             start_switch_count: 0,
-            wait_count: 0,
         }
     }
 
@@ -177,11 +174,8 @@ impl Sharding {
             false => 0,
         };
         reporter.shards.set_receivers(receiver_mask);
-        if reporter.has_backlog() {
-            let wait_count = receivers.count_waits();
-            if std::mem::replace(&mut self.wait_count, wait_count) != wait_count {
-                reporter.record_starved_receiver();
-            }
+        if reporter.has_backlog() && receiver_mask != 0 && receivers.has_shard_waiters() {
+            reporter.record_starved_receiver();
         }
         let polled_mask = channel.get_notifications().polled_mask.load(Relaxed);
         let mut moved_count = 0;

@@ -103,11 +103,12 @@ impl Window {
     pub(super) fn adjust_limit(&mut self, now: Nanos, has_backlog: bool) {
         let target_ns = TARGET_NS.max(2 * self.pass_ns);
         let has_requeues = std::mem::take(&mut self.has_requeues);
-        let is_starved = std::mem::take(&mut self.has_starved_receiver) && self.growth_delay == 0;
+        let is_starved = std::mem::take(&mut self.has_starved_receiver);
         let limit = match self.measured_since {
             _ if self.message_count == 0 && !has_requeues => {
                 self.sender_limit << u8::from(has_backlog)
             }
+            _ if is_starved && !has_requeues && self.growth_delay > 0 => self.sender_limit,
             _ if is_starved && !has_requeues => {
                 self.growth_delay = self.message_count;
                 2 * self.sender_limit
