@@ -78,16 +78,18 @@ impl PollingTask {
     async fn poll_shards(mut self) {
         let polling = &self.shared.shard_pollings[self.shard_index];
         let spin_policy = self.spin_policy.as_mut().expect("only the drop takes it");
-        let mut previous_time = 0;
+        // The submission that has started this task is its first.
+        let mut previous_count = polling.submission_count.load(Relaxed) - 1;
         (self.shared.notifications.polled_mask).fetch_or(1 << self.shard_index, Relaxed);
         while get_thread_shard() == self.shard_index {
             self.next_spawn_time = 0;
             let now = read_clock();
-            // A submission has polled if the time has changed.
-            let is_active = (polling.replace_poll_time(now) != previous_time)
-                | self.shared.read_completions(self.shard_index);
-            previous_time = now;
-            if is_active {
+            polling.poll_time.store(now, Relaxed);
+            let count = polling.submission_count.load(Relaxed);
+            let new_count = count.saturating_sub(std::mem::replace(&mut previous_count, count));
+            if self.shared.read_completions(self.shard_index) || new_count > 0 {
+                // Each submission answers a message or gets an answer.
+                spin_policy.record_messages(2 * new_count);
                 spin_policy.end_wait(now);
             } else if now >= spin_policy.begin_wait(now, ThreadTimes::read) {
                 return;

@@ -19,7 +19,8 @@ const RECENT_POLL_NS: Nanos = 1_000_000;
 /// The polling of the shards with one index, across the engines.
 #[repr(align(128))]
 pub(super) struct ShardPolling {
-    poll_time: AtomicU64,
+    pub(super) poll_time: AtomicU64,
+    pub(super) submission_count: AtomicU64,
     /// The engines whose completions the last submission has prefetched.
     prefetched_mask: AtomicU64,
     /// The engine that the next dequeue tries first.
@@ -31,18 +32,11 @@ impl ShardPolling {
     pub(super) fn new(spin_us: u64) -> Self {
         Self {
             poll_time: AtomicU64::new(0),
+            submission_count: AtomicU64::new(0),
             prefetched_mask: AtomicU64::new(0),
             next_engine: AtomicUsize::new(0),
             task_slot: PollingTaskSlot::new(spin_us),
         }
-    }
-
-    /// Records a poll at `now`, and returns the time of the previous one.
-    #[inline]
-    pub(super) fn replace_poll_time(&self, now: Nanos) -> Nanos {
-        let previous_time = self.poll_time.load(Relaxed);
-        self.poll_time.store(now, Relaxed);
-        previous_time
     }
 
     pub(super) fn is_recently_polled(&self) -> bool {
@@ -72,6 +66,7 @@ impl Shared {
         if is_due {
             (polling.prefetched_mask).store(self.prefetch_completions(shard_index), Relaxed);
         }
+        (polling.submission_count).store(polling.submission_count.load(Relaxed) + 1, Relaxed);
         if polling.task_slot.is_spawn_due(now) {
             self.spawn_polling_task(now, shard_index);
         }
