@@ -643,7 +643,7 @@ mod tests {
         let create_entry = |index: usize| vec![index as u8; index * 7 % (MAX_ENTRY_BYTES + 1)];
         let (mut producer, mut consumer) = allocate_small_queue().unwrap();
         let (mut pushed_count, mut popped_count, mut was_full) = (0, 0, false);
-        for batch_length in (0..200).cycle().take(1000) {
+        for batch_length in (0..800).cycle().take(1000) {
             for _ in 0..batch_length {
                 let is_pushed = producer.push([&create_entry(pushed_count), &[]]);
                 pushed_count += usize::from(is_pushed);
