@@ -57,6 +57,15 @@ impl QuerySchedule {
         self.query_at = Nanos::MAX;
     }
 
+    /// Stops the schedule, as a round does that finds all `resolved_total` messages resolved.
+    pub fn reset(&mut self, resolved_total: u64) {
+        if self.query_at != Nanos::MAX {
+            self.start_round(resolved_total);
+            self.update_first_number(None);
+            self.stop();
+        }
+    }
+
     /// Starts a round. Returns whether the previous one made progress and was limited by the budget.
     pub fn start_round(&mut self, resolved_total: u64) -> bool {
         let resolved_count = resolved_total

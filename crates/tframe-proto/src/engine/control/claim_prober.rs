@@ -59,6 +59,10 @@ impl ClaimProber {
         self.packets.push_back((envelope, options));
     }
 
+    pub fn get_first_timer(&self) -> Option<&ClaimTimer> {
+        Some(self.timers.first_key_value()?.1)
+    }
+
     pub fn pop_timer(&mut self) -> Option<ClaimTimer> {
         Some(self.timers.pop_first()?.1)
     }

@@ -28,6 +28,7 @@ mod repath;
 mod replies;
 mod sealing;
 mod shutdown;
+mod sparse_pairs;
 mod stalling_hosts;
 
 use std::net::SocketAddr;

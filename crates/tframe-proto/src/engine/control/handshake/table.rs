@@ -77,6 +77,15 @@ impl HandshakeTable {
             .min(self.table_check.get_deadline())
     }
 
+    /// Raises `get_deadline` past the timers of removed entries.
+    pub fn drop_cancelled_timers(&mut self) {
+        while let Some(index) = self.timers.find_expired(Nanos::MAX)
+            && self.get(index).is_none()
+        {
+            self.timers.reschedule(index, Nanos::MAX);
+        }
+    }
+
     /// Returns the index of the next `insert`.
     pub(super) fn get_free_index(&self) -> u32 {
         self.free_indices

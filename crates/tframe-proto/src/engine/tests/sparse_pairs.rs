@@ -1,0 +1,56 @@
+//! The packets and the wake-ups of a pair that calls rarely.
+
+use super::*;
+use crate::timeouts::{CALLER_KEEPALIVE_NS, KEEPALIVE_NS};
+use crate::{MILLISECOND, SECOND};
+
+/// Returns a pair whose path has been silent for less than `NAT_KEEPALIVE_NS`.
+fn create_new_pair() -> Pair {
+    let mut pair = Pair::new();
+    pair.send_to(1, 0, 1);
+    pair.run(100 * MILLISECOND);
+    pair.events = Default::default();
+    pair
+}
+
+/// Starts a call in a pair that has finished its dial-back check, and returns the request.
+fn start_isolated_call(pair: &mut Pair) -> crate::MessageId {
+    pair.run(SECOND);
+    let options = SendOptions::default();
+    (pair.engines[0].call(pair.now, get_address(1).into(), b"data".into(), options)).unwrap();
+    pair.run(20 * MICROSECOND);
+    let Some(Event::Message(request)) = pair.events[1].pop() else {
+        panic!("the request has not arrived");
+    };
+    request.id
+}
+
+fn finish_isolated_call(pair: &mut Pair) {
+    let (request, options) = (start_isolated_call(pair), SendOptions::default());
+    (pair.engines[1].reply(pair.now, request, b"data".into(), options)).unwrap();
+}
+
+fn compute_sleep_duration(pair: &mut Pair, side: usize) -> Nanos {
+    pair.engines[side].drop_cancelled_timers(pair.now);
+    pair.engines[side].get_next_deadline() - pair.now
+}
+
+#[test]
+fn finished_call_leaves_no_timer_before_the_keepalive() {
+    let mut pair = create_new_pair();
+    finish_isolated_call(&mut pair);
+    pair.run(18 * MILLISECOND);
+    for side in 0..2 {
+        assert!(compute_sleep_duration(&mut pair, side) > KEEPALIVE_NS - SECOND);
+    }
+}
+
+#[test]
+fn open_call_keeps_its_timers() {
+    let mut pair = create_new_pair();
+    start_isolated_call(&mut pair);
+    pair.run(10 * MILLISECOND);
+    for side in 0..2 {
+        assert!(compute_sleep_duration(&mut pair, side) <= CALLER_KEEPALIVE_NS);
+    }
+}
