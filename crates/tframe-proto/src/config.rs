@@ -51,7 +51,7 @@ pub struct Config {
     pub max_burst_bytes: usize,
     /// The link that the endpoint is attached to. Endpoints on one link share clones of it.
     pub link: Link,
-    /// Reads the clock for the last check of a reply, which may follow a pause in the middle of a pass. The
+    /// Reads the clock for the last check of a reply or a long message, which may follow a pause in the middle of a pass. The
     /// default returns 0, for a driver that is never paused there.
     pub read_clock: fn() -> crate::Nanos,
     /// After this long without a packet, a peer whose path has failed counts as disconnected.

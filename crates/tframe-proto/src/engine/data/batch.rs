@@ -49,7 +49,8 @@ impl Engine {
     ///
     /// A `handler` gets short messages and receipts at once, while no event is queued, and long messages
     /// between two packets. Follow with [`dispatch_event`](Self::dispatch_event) for the rest. Before each
-    /// message, its lease is compared with `read_clock`, which must return the current time or a later one.
+    /// short message, its lease is compared with `read_clock`, which must return the current time or a later one.
+    /// That of a long message is compared with [`Config::read_clock`](crate::Config::read_clock).
     #[inline]
     pub fn handle_packets<'a>(
         &mut self,

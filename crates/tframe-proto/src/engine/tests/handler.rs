@@ -141,6 +141,22 @@ fn short_request_behind_a_long_one_is_lent() {
     assert!(!pair.engines[1].has_events());
 }
 
+/// See `journal/bugs/long-message-with-short-timeout-is-refused.md`.
+#[test]
+fn long_request_with_a_short_timeout_is_dispatched_despite_a_coarse_clock() {
+    let mut pair = create_connected_pair();
+    let options = SendOptions {
+        timeout_ns: 10 * MILLISECOND,
+        ..SendOptions::default()
+    };
+    let (now, payload) = (pair.now, [0; 3000]);
+    (pair.engines[0].call(now, get_address(1).into(), payload[..].into(), options)).unwrap();
+    let (packets, mut recorder) = (transmit_packets(&mut pair, 0), Recorder::default());
+    let packets = packets.iter().map(|packet| (&packet[..], true, u64::MAX));
+    pair.engines[1].handle_packets(now, packets, Some(&mut recorder), || now + 20 * MILLISECOND);
+    assert_eq!(recorder.request_count, 1);
+}
+
 #[test]
 fn receipts_of_replies_keep_up_when_request_records_are_full() {
     let mut pair = create_connected_pair();
