@@ -11,8 +11,8 @@ use std::net::IpAddr;
 use rustc_hash::FxBuildHasher;
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::Nanos;
 use crate::timeouts::CAPACITY_TIMEOUT_NS;
+use crate::{MICROSECOND, Nanos};
 
 /// The first estimate of a link without a stated rate: 10 Gb/s.
 const DEFAULT_RATE: f64 = 1.25;
@@ -35,12 +35,20 @@ const NOISE_FACTOR: f64 = 1.1;
 const CONFIRMED_FRACTION: f64 = 0.97;
 /// Pacing stays below a measured estimate, because any excess would accumulate in a queue.
 const PACING_GAIN: f64 = 0.96;
-/// Pacing hides a higher capacity, so a probe exceeds the estimate for two samples. The first
-/// probe after a change has the higher gain. The others build a queue, so they barely exceed the noise.
+/// Pacing hides a higher capacity, so a probe exceeds the estimate for at least this many samples. It lasts until
+/// a queue stands or the demand ends, because the peer's pacing hides that capacity too, until its own probe.
+const MIN_PROBE_SAMPLES: u32 = 2;
+/// Most probes build a queue, so they barely exceed the noise.
 const PROBE_GAIN: f64 = 1.12;
-const FIRST_PROBE_GAIN: f64 = 2.0;
+/// The gain of the first probe after a change, and of any probe from its sample `LONG_PROBE_SAMPLES`.
+const HIGH_PROBE_GAIN: f64 = 2.0;
+const LONG_PROBE_SAMPLES: u32 = 12;
 /// The number of paced samples between probes doubles this many times.
 const MAX_PROBE_BACKOFF: u32 = 5;
+/// A gap in the traffic is long above one part in this many of its sample, which is about `PLATEAU_TOLERANCE`.
+const LONG_GAP_DIVISOR: u64 = 16;
+/// Shorter gaps come from batches of packets, and not from a pause of a host.
+const MIN_LONG_GAP_NS: Nanos = 100 * MICROSECOND;
 
 /// The remote hosts of some long data: none, the hash of the only one, or several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes)]
@@ -71,7 +79,25 @@ pub struct RateSample {
     pub duration_ns: Nanos,
     /// Whether every round trip of the interval passed through a queue.
     pub has_standing_queue: bool,
+    /// The longest time without traffic.
+    pub max_gap_ns: Nanos,
     pub hosts: RemoteHosts,
+}
+
+impl RateSample {
+    /// Returns whether `rate` depends on where the interval began and ended.
+    pub fn has_long_gap(&self) -> bool {
+        self.max_gap_ns > MIN_LONG_GAP_NS.max(self.duration_ns / LONG_GAP_DIVISOR)
+    }
+
+    /// Returns the rate outside a long gap, which counts as at most half of the interval.
+    fn compute_active_rate(&self) -> f64 {
+        if !self.has_long_gap() {
+            return self.rate;
+        }
+        let gap_ns = self.max_gap_ns.min(self.duration_ns / 2);
+        self.rate * self.duration_ns as f64 / (self.duration_ns - gap_ns) as f64
+    }
 }
 
 /// What is known about one direction of a link.
@@ -126,25 +152,27 @@ pub struct CapacityEstimator {
     measured_rate: f64,
     peak_rate: f64,
     previous_rate: f64,
+    previous_active_rate: f64,
     plateau: Plateau,
     /// The hosts behind the standing queues. The rate of a single one may be that of its own link.
     hosts: RemoteHosts,
     /// Those with which `measured_rate` was measured.
     measured_hosts: RemoteHosts,
-    /// The time since a sample last reached the estimate or met a standing queue.
+    /// The time since a sample last met a standing queue, or reached the estimate without a long gap.
     age_ns: Nanos,
-    /// Samples that reached the estimate since the last probe.
+    /// Samples that reached the estimate outside their long gaps, since the start of the last probe.
     paced_count: u64,
     probe_backoff: u32,
-    remaining_probe_samples: u32,
+    /// Of the sample that is being taken, from 1; 0 without a probe.
+    probe_sample_number: u32,
 }
 
 impl CapacityEstimator {
     pub fn get_rates(&self, stated_rate: f64) -> Rates {
         let is_measured = self.measured_rate > 0.0;
-        let gain = match (self.remaining_probe_samples, self.probe_backoff) {
+        let gain = match (self.probe_sample_number, self.probe_backoff) {
             (0, _) => PACING_GAIN,
-            (_, 0) => FIRST_PROBE_GAIN,
+            (..=MIN_PROBE_SAMPLES, 0) | (LONG_PROBE_SAMPLES.., _) => HIGH_PROBE_GAIN,
             _ => PROBE_GAIN,
         };
         let (capacity, pacing_rate) = if is_measured {
@@ -174,6 +202,8 @@ impl CapacityEstimator {
     }
 
     pub fn add_sample(&mut self, sample: RateSample, stated_rate: f64) {
+        let active_rate = sample.compute_active_rate().min(stated_rate);
+        let previous_active_rate = std::mem::replace(&mut self.previous_active_rate, active_rate);
         // One sample can be too high: a token bucket was full, or a host was catching up.
         let previous_rate = std::mem::replace(&mut self.previous_rate, sample.rate);
         let rate = sample.rate.min(previous_rate).min(stated_rate);
@@ -194,7 +224,7 @@ impl CapacityEstimator {
             (self.hosts, self.age_ns) = (hosts, 0);
         }
         if self.measured_rate > 0.0 {
-            self.refine_measurement(sample);
+            self.refine_measurement(sample, active_rate);
             if hosts != self.hosts || self.measured_rate > CONFIRMED_FRACTION * stated_rate {
                 self.measured_rate = 0.0;
             }
@@ -204,11 +234,17 @@ impl CapacityEstimator {
         } else {
             stated_rate
         };
-        if rate > REACHED_FRACTION * limit {
-            (self.plateau, self.age_ns) = Default::default();
+        if active_rate.min(previous_active_rate) > REACHED_FRACTION * limit {
             self.paced_count += 1;
-            if self.remaining_probe_samples == 0 && self.paced_count >= 1 << self.probe_backoff {
-                (self.paced_count, self.remaining_probe_samples) = (0, 2);
+            if self.probe_sample_number == 0 && self.paced_count >= 1 << self.probe_backoff {
+                (self.paced_count, self.probe_sample_number) = (0, 1);
+            }
+        }
+        if rate > REACHED_FRACTION * limit {
+            self.plateau = Plateau::default();
+            // Between hosts that wake up late, some samples reach any estimate by chance.
+            if !sample.has_long_gap() {
+                self.age_ns = 0;
             }
             return;
         }
@@ -242,9 +278,13 @@ impl CapacityEstimator {
         is_foreign
     }
 
-    fn refine_measurement(&mut self, sample: RateSample) {
-        let ends_probe = self.remaining_probe_samples == 1;
-        self.remaining_probe_samples = self.remaining_probe_samples.saturating_sub(1);
+    fn refine_measurement(&mut self, sample: RateSample, active_rate: f64) {
+        let ends_probe = self.probe_sample_number >= MIN_PROBE_SAMPLES
+            && (sample.has_standing_queue || active_rate <= REACHED_FRACTION * self.measured_rate);
+        self.probe_sample_number = match self.probe_sample_number {
+            number if number > 0 && !ends_probe => number.saturating_add(1),
+            _ => 0,
+        };
         self.probe_backoff = (self.probe_backoff + u32::from(ends_probe)).min(MAX_PROBE_BACKOFF);
         let ratio = sample.rate / self.measured_rate;
         if ratio > NOISE_FACTOR {
@@ -276,6 +316,7 @@ mod tests {
                 duration_ns: SECOND / 10,
                 rate: pacing_rate.min(true_rate),
                 has_standing_queue: pacing_rate > true_rate,
+                max_gap_ns: 0,
             };
             estimator.add_sample(sample, stated_rate);
             pacing_rate
@@ -309,6 +350,7 @@ mod tests {
                     rate,
                     duration_ns: SECOND / 1000,
                     has_standing_queue: true,
+                    max_gap_ns: 0,
                     hosts: RemoteHosts::SEVERAL,
                 };
                 estimator.add_sample(sample, f64::INFINITY);
@@ -326,6 +368,7 @@ mod tests {
                     duration_ns: SECOND / 10,
                     rate: 0.1,
                     has_standing_queue: false,
+                    max_gap_ns: 0,
                 },
                 3.0,
             );
@@ -347,6 +390,7 @@ mod tests {
                     duration_ns: SECOND / 10,
                     rate,
                     has_standing_queue: true,
+                    max_gap_ns: 0,
                 },
                 3.0,
             );
@@ -365,6 +409,35 @@ mod tests {
     }
 
     #[test]
+    fn two_estimates_in_series_find_a_faster_link_despite_pauses() {
+        for offset in 0..34 {
+            let mut estimators = [100, 100 + offset].map(|sample_count| {
+                let mut estimator = CapacityEstimator::default();
+                saturate_link(&mut estimator, 3.0, 0.1, sample_count);
+                estimator
+            });
+            for index in 0..150 {
+                let [send_rate, grant_rate] =
+                    estimators.map(|estimator| estimator.get_rates(3.0).pacing_rate);
+                let pause_percent = [0, 30, 20][index % 3];
+                let sample = RateSample {
+                    rate: send_rate.min(grant_rate) * (100 - pause_percent) as f64 / 100.0,
+                    duration_ns: SECOND / 100,
+                    has_standing_queue: false,
+                    max_gap_ns: pause_percent * SECOND / 10_000,
+                    hosts: RemoteHosts(1),
+                };
+                (estimators.iter_mut()).for_each(|estimator| estimator.add_sample(sample, 3.0));
+            }
+            let capacities = estimators.map(|estimator| estimator.get_rates(3.0).capacity);
+            assert!(
+                capacities.iter().all(|&capacity| capacity > 1.0),
+                "capacities = {capacities:?} with offset = {offset}"
+            );
+        }
+    }
+
+    #[test]
     fn a_measurement_that_traffic_no_longer_reaches_expires() {
         let mut estimator = CapacityEstimator::default();
         saturate_link(&mut estimator, 3.0, 0.1, 20);
@@ -374,6 +447,7 @@ mod tests {
                 rate: 0.001,
                 duration_ns: 2 * CAPACITY_TIMEOUT_NS,
                 has_standing_queue: false,
+                max_gap_ns: 0,
             },
             3.0,
         );
@@ -390,6 +464,7 @@ mod tests {
                     rate,
                     duration_ns: SECOND / 10,
                     has_standing_queue,
+                    max_gap_ns: 0,
                 },
                 3.0,
             );
@@ -407,6 +482,7 @@ mod tests {
                 duration_ns: SECOND / 10,
                 rate: 2.0,
                 has_standing_queue: false,
+                max_gap_ns: 0,
             },
             3.0,
         );
@@ -426,6 +502,7 @@ mod tests {
                 rate: 0.001,
                 duration_ns,
                 has_standing_queue: false,
+                max_gap_ns: 0,
                 hosts: RemoteHosts(host),
             };
             estimator.add_sample(sample, f64::INFINITY);

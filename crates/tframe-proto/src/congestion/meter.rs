@@ -110,33 +110,40 @@ impl Meter {
         }
         let start_bytes = self.start_bytes.load(Relaxed);
         let duration = now.saturating_sub(self.start_time.load(Relaxed));
-        if total < start_bytes + SAMPLE_BYTES
-            || duration <= SAMPLE_ROUND_TRIPS * round_trip_ns
-            || self
-                .start_bytes
+        if total < start_bytes + SAMPLE_BYTES || duration <= SAMPLE_ROUND_TRIPS * round_trip_ns {
+            return;
+        }
+        let long_bytes = self.get_long_bytes();
+        let long_rate =
+            long_bytes.saturating_sub(self.start_long_bytes.load(Relaxed)) as f64 / duration as f64;
+        let queue_delay = self.min_queue_delay_ns.load(Relaxed);
+        let rate = (total - start_bytes) as f64 / duration as f64;
+        let max_gap_ns = self.max_gap_ns.load(Relaxed);
+        let idle_ns = max_gap_ns as f64 - 2.0 * (round_trip_ns as f64 + queue_delay as f64);
+        let sample = RateSample {
+            rate,
+            duration_ns: duration,
+            max_gap_ns,
+            hosts: RemoteHosts(self.hosts.load(Relaxed)),
+            has_standing_queue: (MIN_STANDING_QUEUE_NS..Nanos::MAX).contains(&queue_delay)
+                && max_gap_ns < MAX_TRAFFIC_GAP_NS
+                && idle_ns * rate < MAX_GAP_BYTES
+                && queue_delay as f64 * long_rate >= STANDING_QUEUE_BYTES,
+        };
+        // A few round trips between hosts that wake up late can all look queued. A sample that may lower the
+        // estimate therefore continues until its gaps are negligible.
+        if (sample.has_standing_queue && sample.has_long_gap())
+            || (self.start_bytes)
                 .compare_exchange(start_bytes, total, Relaxed, Relaxed)
                 .is_err()
         {
             return;
         }
         self.start_time.store(now, Relaxed);
-        let long_bytes = self.get_long_bytes();
-        let long_rate = long_bytes.saturating_sub(self.start_long_bytes.swap(long_bytes, Relaxed))
-            as f64
-            / duration as f64;
-        let queue_delay = self.min_queue_delay_ns.swap(Nanos::MAX, Relaxed);
-        let rate = (total - start_bytes) as f64 / duration as f64;
-        let max_gap_ns = self.max_gap_ns.swap(0, Relaxed);
-        let idle_ns = max_gap_ns as f64 - 2.0 * (round_trip_ns as f64 + queue_delay as f64);
-        let sample = RateSample {
-            rate,
-            duration_ns: duration,
-            hosts: RemoteHosts(self.hosts.swap(0, Relaxed)),
-            has_standing_queue: (MIN_STANDING_QUEUE_NS..Nanos::MAX).contains(&queue_delay)
-                && max_gap_ns < MAX_TRAFFIC_GAP_NS
-                && idle_ns * rate < MAX_GAP_BYTES
-                && queue_delay as f64 * long_rate >= STANDING_QUEUE_BYTES,
-        };
+        self.start_long_bytes.store(long_bytes, Relaxed);
+        self.hosts.store(0, Relaxed);
+        self.max_gap_ns.store(0, Relaxed);
+        self.min_queue_delay_ns.store(Nanos::MAX, Relaxed);
         let mut estimator = self.load_estimator();
         estimator.add_sample(sample, stated_rate);
         self.store_estimator(estimator);

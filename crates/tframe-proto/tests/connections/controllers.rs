@@ -149,7 +149,6 @@ fn count_confirmations_after(first_link_mbps: Option<u64>, seed: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/link-rate-stays-low.md")]
 fn link_estimate_recovers_between_processes_that_wake_up_late() {
     assert!(count_confirmations_after(None, 1) >= 195);
     for seed in 1..6 {
