@@ -71,10 +71,13 @@ impl Submission {
         }
     }
 
+    pub fn get_timeout(&self) -> Nanos {
+        self.deadline.saturating_sub(self.accepted_at)
+    }
+
     /// Returns whether the message has used only a small part of its timeout at `time`.
     pub fn is_prompt(&self, time: Nanos) -> bool {
-        time.saturating_sub(self.accepted_at)
-            <= self.deadline.saturating_sub(self.accepted_at) / PROMPT_DIVISOR
+        time.saturating_sub(self.accepted_at) <= self.get_timeout() / PROMPT_DIVISOR
     }
 
     pub fn is_reply(&self) -> bool {

@@ -36,6 +36,8 @@ pub struct SendGap {
     last_rtt_ns: Nanos,
     /// The packets left of `TRIAL_PACKET_COUNT`, or `None` after a further timeout.
     remaining_trial_count: Option<u32>,
+    /// The longest timeout that has ended in the network.
+    max_timeout_ns: Nanos,
 }
 
 pub enum GapVerdict {
@@ -55,8 +57,9 @@ impl SendGap {
         }
     }
 
-    /// Records that a message has timed out in the network.
-    pub fn record_timeout(&mut self) {
+    /// Records that a message with `timeout_ns` has timed out in the network.
+    pub fn record_timeout(&mut self, timeout_ns: Nanos) {
+        self.max_timeout_ns = self.max_timeout_ns.max(timeout_ns);
         if self.sent_at > 0 {
             self.remaining_trial_count = None;
         }
@@ -77,11 +80,17 @@ impl SendGap {
         flow: &Flow,
     ) -> GapVerdict {
         let rtt = flow.get_rtt();
+        // A timeout that the distance alone explains shows no queue to messages that have ample time.
+        if self.max_timeout_ns < 2 * rtt.get_minimum()
+            && max_wait_ns / TARGET_DIVISOR > rtt.get_upper_bound()
+        {
+            return GapVerdict::End;
+        }
         let target_ns = (max_wait_ns / TARGET_DIVISOR).max(MIN_DRAIN_TIME_NS) + rtt.get_minimum();
         if let Some((position, retransmitted_bytes)) = self.pending {
             if flow.has_short_bytes_below(position) {
                 if now >= self.sent_at + max_wait_ns {
-                    self.record_timeout();
+                    self.record_timeout(max_wait_ns);
                 }
                 return GapVerdict::Wait(Nanos::MAX);
             }

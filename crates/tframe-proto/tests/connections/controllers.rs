@@ -106,7 +106,6 @@ fn measure_latency_beside(extra_timeout_ns: Nanos) -> Nanos {
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/short-timeouts-delay-other-calls.md")]
 fn timeouts_below_the_round_trip_delay_no_other_message() {
     let max_latency_ns = 110 * MILLISECOND;
     assert!(measure_latency_beside(TIMEOUT_NS) < max_latency_ns);
