@@ -76,6 +76,26 @@ impl<T> ListPool<T> {
         list.length += 1;
     }
 
+    /// Inserts `value` behind the leading values for which `precedes` holds.
+    pub fn insert_behind(&mut self, list: &mut List, value: T, precedes: impl FnMut(&&T) -> bool) {
+        let position = self.iter(list).take_while(precedes).count() as u32;
+        let (length, back) = (list.length, list.back);
+        self.push_back(list, value);
+        if position == length {
+            return;
+        }
+        let index = std::mem::replace(&mut list.back, back);
+        let next = (0..position).fold(list.front, |index, _| self.nodes[index as usize].next);
+        let previous = std::mem::replace(&mut self.nodes[next as usize].previous, index);
+        let node = &mut self.nodes[index as usize];
+        (node.previous, node.next) = (previous, next);
+        if position == 0 {
+            list.front = index;
+        } else {
+            self.nodes[previous as usize].next = index;
+        }
+    }
+
     #[inline(always)]
     pub fn pop_front(&mut self, list: &mut List) -> Option<T> {
         if list.length == 0 {
@@ -149,9 +169,14 @@ mod tests {
                 match operation {
                     0 | 1 => assert_eq!(pool.pop_front(list), expected.pop_front()),
                     2 => { pool.remove_matching(list, |value| value % 3 == 0, drop); expected.retain(|value| value % 3 != 0); }
+                    3 => {
+                        pool.insert_behind(list, value, |&&other| other < value);
+                        expected.insert(expected.iter().take_while(|&&other| other < value).count(), value);
+                    }
                     _ => { pool.push_back(list, value); expected.push_back(value); }
                 }
                 assert_eq!(pool.get_front(list), expected.front());
+                assert!(pool.iter(list).eq(expected.iter()));
                 assert_eq!(pool.get_length(), lists.iter().map(|(_, expected)| expected.len()).sum::<usize>());
             }
         }

@@ -257,7 +257,6 @@ fn requeued_message_names_the_sender_of_its_session() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/requeued-message-loses-its-position.md")]
 fn requeued_message_precedes_the_later_ones_of_its_sender() {
     let mut pair = Pair::new();
     pair.engines[1].set_delivery_paused(true);
