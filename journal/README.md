@@ -88,6 +88,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Submission from any core](handoff-rings.md)
 - [An engine that is behind](saturated-engine.md)
 - [Refusals after a stall](stalls-and-refusals.md)
+- [What a stall costs, and estimates that outlast it](stalls.md)
 - [Long messages on a busy core, and relative saturation](long-work-on-a-busy-core.md)
 - [Receipts of prompt replies](receipts-of-prompt-replies.md)
 - [The link's shared state, and what else a message costs](shared-link-state.md)
