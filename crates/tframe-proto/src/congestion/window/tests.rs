@@ -285,3 +285,18 @@ fn marks_keep_the_queue_below_their_threshold() {
     };
     model.check_run(0.85..1.01, model.mark_threshold_ns);
 }
+
+#[test]
+fn waiting_peers_divide_the_slack_of_a_stream() {
+    let path = PathProfile {
+        min_rtt_ns: 500 * MICROSECOND,
+        segment_size: None,
+    };
+    let rooms = [1, 2, 3, 100].map(|peer_count| {
+        let mut link = LinkState::new(&Link::new(Some(LINK_BITS_PER_SECOND)), &Tuning::default());
+        link.read_other_grants(0, peer_count);
+        let allowance = GrantWindow::default().update_allowance(0, DEMAND, path, &link);
+        allowance.unwrap().room_bytes
+    });
+    assert_eq!(rooms, [1_500_000, 750_000, 500_000, 500_000]);
+}
