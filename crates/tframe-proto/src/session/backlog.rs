@@ -108,7 +108,8 @@ impl TransferTime {
 pub struct Backlog {
     /// The start of the current measurement of the service rate, or 0 if the queue does not stand.
     measured_since: Nanos,
-    served_amount: u64,
+    /// The served total at that time.
+    start_total: u64,
     /// Nanoseconds per unit in the last two measurements. A pause of the reader inflates only one.
     service_ns: [f32; 2],
     peak_amount: u64,
@@ -123,28 +124,30 @@ impl Backlog {
         now < self.overloaded_until
     }
 
-    #[inline(always)]
-    pub fn record_service(&mut self, amount: u64) {
-        self.served_amount += amount;
-    }
-
     /// Returns whether the old messages of a queue that holds `amount` bytes yield to the recent ones.
+    /// `served_total` counts each byte as it arrives, because one message can outlast many measurements.
     pub fn should_defer_old(
         &mut self,
         now: Nanos,
         amount: u64,
-        oldest: QueueTimes,
-        newest: QueueTimes,
+        served_total: u64,
+        (oldest, newest): (QueueTimes, QueueTimes),
     ) -> bool {
         if now < oldest.queued_at + STANDING_QUEUE_NS {
             (self.measured_since, self.overloaded_until) = (0, 0);
             return false;
         }
-        let drain_ns = (amount as f32 * self.measure_service(now)) as Nanos;
+        let drain_ns = (amount as f32 * self.measure_service(now, served_total)) as Nanos;
         // Refusals keep an overloaded queue just short of its limit, so the state ends at half of it.
         let limit_ns = newest.refuse_at.saturating_sub(now) >> u32::from(self.is_overloaded(now));
         if drain_ns > limit_ns {
             self.overloaded_until = self.overloaded_until.max(newest.refuse_at);
+        } else if self.can_drain(
+            amount,
+            oldest.refuse_at.min(newest.refuse_at).saturating_sub(now),
+        ) {
+            // Oldest first finishes everything, so pauses have lowered the rate that began the overload.
+            self.overloaded_until = 0;
         }
         if amount >= self.peak_amount || amount < self.least_amount {
             (self.least_amount, self.shrunk_at) = (amount, now);
@@ -161,19 +164,24 @@ impl Backlog {
         }
     }
 
+    /// Returns whether `amount` takes under half of `duration_ns` by both measurements.
+    fn can_drain(&self, amount: u64, duration_ns: Nanos) -> bool {
+        ((amount as f32 * self.service_ns[0].max(self.service_ns[1])) as Nanos) < duration_ns / 2
+    }
+
     /// Returns the service time per unit, which is 0 until it has been measured twice.
-    fn measure_service(&mut self, now: Nanos) -> f32 {
+    fn measure_service(&mut self, now: Nanos, served_total: u64) -> f32 {
         if self.measured_since == 0 {
             *self = Self {
                 measured_since: now,
+                start_total: served_total,
                 ..Self::default()
             };
-        } else if now >= self.measured_since + STANDING_QUEUE_NS && self.served_amount > 0 {
+        } else if now >= self.measured_since + STANDING_QUEUE_NS && served_total > self.start_total
+        {
             let elapsed_ns = now - std::mem::replace(&mut self.measured_since, now);
-            self.service_ns = [
-                self.service_ns[1],
-                elapsed_ns as f32 / std::mem::take(&mut self.served_amount) as f32,
-            ];
+            let amount = served_total - std::mem::replace(&mut self.start_total, served_total);
+            self.service_ns = [self.service_ns[1], elapsed_ns as f32 / amount as f32];
         }
         self.service_ns[0].min(self.service_ns[1])
     }

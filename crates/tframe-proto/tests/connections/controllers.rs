@@ -54,7 +54,6 @@ fn count_closed_loop_failures(
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/low-service-samples-starve-backlog.md")]
 fn closed_loop_of_mixed_lengths_fails_no_message() {
     assert_eq!(count_closed_loop_failures(25, &[4 << 20], &[]), 0);
     for lengths in [
@@ -72,7 +71,6 @@ fn closed_loop_of_mixed_lengths_fails_no_message() {
 }
 
 #[test]
-#[should_panic(expected = "journal/bugs/low-service-samples-starve-backlog.md")]
 fn brief_pauses_of_a_receiver_fail_no_message_of_a_closed_loop() {
     assert_eq!(count_closed_loop_failures(300, &[100_000], &[]), 0);
     assert_eq!(

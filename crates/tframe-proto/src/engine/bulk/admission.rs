@@ -45,10 +45,6 @@ impl LongAdmission {
         }
     }
 
-    pub fn record_completion(&mut self, length: usize) {
-        self.backlog.record_service(length as u64);
-    }
-
     /// Refuses the announced messages that cannot finish on `link`, and
     /// reorders the rest. Returns the subflows whose grant priority may have changed.
     pub fn review(
@@ -101,9 +97,12 @@ impl LongAdmission {
             (*self, budget.starved_peer) = Default::default();
             return reviewed;
         };
-        self.is_deferring = self
-            .backlog
-            .should_defer_old(now, summary.byte_count, oldest, newest);
+        self.is_deferring = self.backlog.should_defer_old(
+            now,
+            summary.byte_count,
+            link.get_received_long_bytes(),
+            (oldest, newest),
+        );
         let due_at = summary
             .first_refusal_at
             .unwrap_or(Nanos::MAX)

@@ -446,7 +446,6 @@ impl Engine {
                 (&mut self.latencies, &mut self.counters),
             )
         {
-            self.bulk.admission.record_completion(message.data.len());
             self.data.is_dispatch_due |= self.delivery.events.can_bypass();
             self.queue_message(now, id, ticket, message.data);
         }
