@@ -2,8 +2,8 @@
 //!
 //! A claim belongs to a task and not to a thread, because a work-stealing executor moves tasks constantly.
 
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU8, AtomicUsize, fence};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize, fence};
 use std::task::Waker;
 
 use crossbeam_utils::CachePadded;
@@ -13,13 +13,23 @@ use crate::interface::SHARD_COUNT;
 
 const UNCLAIMED: usize = 0;
 
+/// The shards with one index, across the engines.
+#[derive(Default)]
+struct ShardState {
+    /// How many of their receivers wait for a message.
+    waiter_count: AtomicUsize,
+    /// A bit for each engine whose shard has messages. Each changes under the lock of that shard.
+    message_mask: AtomicU64,
+}
+
 #[derive(Default)]
 pub(super) struct Receivers {
     /// The receivers without a shard.
     arrival: Event,
     shard_arrivals: [CachePadded<Event>; SHARD_COUNT],
-    /// How many receivers of each shard wait for a message.
-    waiter_counts: [CachePadded<AtomicUsize>; SHARD_COUNT],
+    shard_states: [CachePadded<ShardState>; SHARD_COUNT],
+    /// Increases after each announcement of a primary channel.
+    announcement_count: CachePadded<AtomicU64>,
     /// The shards in which a receiver has ever waited.
     listened_mask: AtomicU8,
     /// The task that receives from each shard, as the address in its waker.
@@ -50,12 +60,33 @@ impl Receivers {
     /// Counts a receiver of the shard with `shard_index` as waiting, until the result is dropped.
     #[inline]
     pub(super) fn begin_shard_wait(&self, shard_index: usize) -> ShardWait<'_> {
-        self.waiter_counts[shard_index].fetch_add(1, Relaxed);
-        ShardWait(&self.waiter_counts[shard_index])
+        let waiter_count = &self.shard_states[shard_index].waiter_count;
+        waiter_count.fetch_add(1, Relaxed);
+        ShardWait(waiter_count)
     }
 
     pub(super) fn has_shard_waiters(&self) -> bool {
-        (self.waiter_counts.iter()).any(|count| count.load(Relaxed) > 0)
+        (self.shard_states.iter()).any(|state| state.waiter_count.load(Relaxed) > 0)
+    }
+
+    /// Returns a bit for each engine whose shard with `shard_index` has messages.
+    #[inline(always)]
+    pub(super) fn get_message_mask(&self, shard_index: usize) -> u64 {
+        self.shard_states[shard_index].message_mask.load(Relaxed)
+    }
+
+    /// Sets one of those bits. It precedes the announcement, whose fence orders it.
+    #[inline(always)]
+    pub(super) fn set_message_bit(&self, shard_index: usize, engine_index: usize, is_set: bool) {
+        if (self.get_message_mask(shard_index) >> engine_index & 1 != 0) != is_set {
+            (self.shard_states[shard_index].message_mask).fetch_xor(1 << engine_index, Relaxed);
+        }
+    }
+
+    /// Returns a number that changes before a message of a primary channel wakes a receiver.
+    #[inline(always)]
+    pub(super) fn count_announcements(&self) -> u64 {
+        self.announcement_count.load(Acquire)
     }
 
     fn list_shard_events(&self) -> impl Iterator<Item = &Event> {
@@ -69,6 +100,7 @@ impl Receivers {
     /// event gets all notifications, because a dropped listener passes its own on only within its event.
     #[inline]
     pub(super) fn announce_messages(&self, message_count: usize) -> usize {
+        self.announcement_count.fetch_add(1, Release);
         // Its fence also precedes the load of `listened_mask`.
         let woken_count = self.arrival.notify(message_count.additional());
         (self.list_shard_events()).fold(woken_count, |count, event| {

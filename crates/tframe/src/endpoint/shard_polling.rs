@@ -25,6 +25,8 @@ pub(super) struct ShardPolling {
     prefetched_mask: AtomicU64,
     /// The engine that the next dequeue tries first.
     pub(super) next_engine: AtomicUsize,
+    /// The count of announcements at which no primary channel had messages.
+    pub(super) idle_announcement_count: AtomicU64,
     pub(super) task_slot: PollingTaskSlot,
 }
 
@@ -35,6 +37,7 @@ impl ShardPolling {
             submission_count: AtomicU64::new(0),
             prefetched_mask: AtomicU64::new(0),
             next_engine: AtomicUsize::new(0),
+            idle_announcement_count: AtomicU64::new(0),
             task_slot: PollingTaskSlot::new(spin_us),
         }
     }
@@ -99,13 +102,10 @@ impl Shared {
     fn select_shards(
         &self,
         shard_index: usize,
-        mut engine_mask: u64,
+        engine_mask: u64,
     ) -> impl Iterator<Item = &Channel> {
-        std::iter::from_fn(move || {
-            let channel = self.channels.get(engine_mask.trailing_zeros() as usize)?;
-            engine_mask &= engine_mask - 1;
-            Some(&*channel.list_shards()[shard_index])
-        })
+        (self.select_channels(engine_mask))
+            .map(move |(_, channel)| &*channel.list_shards()[shard_index])
     }
 
     #[inline(never)]

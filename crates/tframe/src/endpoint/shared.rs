@@ -199,26 +199,61 @@ impl Shared {
             }
             Some(message)
         };
-        if let Some(message) = self.pop_in_rotation(&self.next_channel, pop_from) {
-            return Some(message);
+        let Some(shard_index) = shard_index else {
+            return self.pop_in_rotation(pop_from);
+        };
+        let (polling, receivers) = (
+            &self.shard_pollings[shard_index],
+            &self.notifications.receivers,
+        );
+        // A receiver that keeps up comes here three times per message, and must not visit every channel.
+        let count = receivers.count_announcements();
+        if count != polling.idle_announcement_count.load(Ordering::Relaxed) {
+            if let Some(message) = self.pop_in_rotation(pop_from) {
+                return Some(message);
+            }
+            if !(self.channels.iter()).any(|channel| channel.has_reported_messages()) {
+                (polling.idle_announcement_count).store(count, Ordering::Relaxed);
+            }
         }
-        let shard_index = shard_index?;
         let pop_from_shards = || {
-            self.pop_in_rotation(&self.shard_pollings[shard_index].next_engine, |channel| {
-                let shard = channel.list_shards().get(shard_index)?;
-                channel.accepts_any_reply().then(|| pop_from(shard))?
+            let message_mask = receivers.get_message_mask(shard_index);
+            let later_mask = u64::MAX << polling.next_engine.load(Ordering::Relaxed);
+            [later_mask, !later_mask].into_iter().find_map(|mask| {
+                self.select_channels(message_mask & mask)
+                    .find_map(|(index, channel)| {
+                        let shard = &channel.list_shards()[shard_index];
+                        let message = channel.accepts_any_reply().then(|| pop_from(shard))??;
+                        let next_index = (index + 1) % u64::BITS as usize;
+                        polling.next_engine.store(next_index, Ordering::Relaxed);
+                        Some(message)
+                    })
             })
         };
         pop_from_shards().or_else(|| self.read_completions(shard_index).then(pop_from_shards)?)
     }
 
-    /// Calls `pop_from` with the primary channels from `cursor` on, until it returns a message.
+    /// Returns the primary channels that have a bit in `engine_mask`, each with its index.
+    #[inline(always)]
+    pub(super) fn select_channels(
+        &self,
+        mut engine_mask: u64,
+    ) -> impl Iterator<Item = (usize, &Arc<Channel>)> {
+        std::iter::from_fn(move || {
+            let index = engine_mask.trailing_zeros() as usize;
+            let channel = self.channels.get(index)?;
+            engine_mask &= engine_mask - 1;
+            Some((index, channel))
+        })
+    }
+
+    /// Calls `pop_from` with the primary channels in rotation, until it returns a message.
     #[inline(always)]
     fn pop_in_rotation(
         &self,
-        cursor: &AtomicUsize,
         pop_from: impl Fn(&Arc<Channel>) -> Option<Received>,
     ) -> Option<Received> {
+        let cursor = &self.next_channel;
         let (start, count) = (cursor.load(Ordering::Relaxed), self.channels.len());
         for position in start..start + count {
             let index = position.checked_sub(count).unwrap_or(position);
@@ -243,7 +278,7 @@ impl Shared {
     /// Refuses a batch of the messages that no handle is left to dequeue.
     pub(super) fn refuse_messages(&self) {
         // These requests are not given a channel, so dropping them fails no call.
-        let pop = || self.pop_in_rotation(&self.next_channel, |channel| channel.pop_message(false));
+        let pop = || self.pop_in_rotation(|channel| channel.pop_message(false));
         for message in std::iter::from_fn(pop).take(REFUSAL_BATCH_LENGTH) {
             self.channels[message.engine_index].push(Command::Refuse(message.header.id));
         }

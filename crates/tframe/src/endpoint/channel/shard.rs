@@ -16,6 +16,7 @@ use tframe_proto::{Limits, Nanos, Payload, SHORT_MESSAGE_BYTES};
 
 use super::{Channel, Phase, State};
 use crate::endpoint::Received;
+use crate::endpoint::inbox::Inbox;
 use crate::interface::{
     Command, Operation, Receiver, SHARD_COUNT, ShardQueue, Target, compute_tag_prefix,
     create_small_queue,
@@ -236,6 +237,15 @@ impl Channel {
         self.shard_role.is_some()
     }
 
+    /// Follows a change of the locked `inbox`, and tells a shard's receivers whether it has messages.
+    #[inline(always)]
+    pub(super) fn update_message_bit(&self, inbox: &Inbox) {
+        if let Some(role) = &self.shard_role {
+            let receivers = &self.notifications.receivers;
+            receivers.set_message_bit(role.index, self.engine_index, inbox.get_length() > 0);
+        }
+    }
+
     /// Precedes `try_submit`, by as much other work as possible.
     #[inline(always)]
     pub(in crate::endpoint) fn prefetch_submission(&self, length: usize) {
@@ -291,7 +301,7 @@ impl Channel {
         self.try_read_completions(usize::MAX);
         let mut state = self.state.try_lock()?;
         let messages = state.inbox.take_messages();
-        self.record_removals(messages.len());
+        self.update_message_bit(&state.inbox);
         self.flush_and_unlock(state, Urgency::Immediate);
         Some(messages)
     }
