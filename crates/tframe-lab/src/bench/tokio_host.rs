@@ -36,6 +36,9 @@ const ENGINE_THREAD_PREFIX: &str = "tframe-";
 /// Most tasks spawned between two yields. With more, a late schedule would overflow the worker's queue and
 /// displace the receiving tasks.
 const SPAWN_BATCH: usize = 16;
+/// Parts of a long message that are verified between two yields. A task that only requeues itself keeps the yielded
+/// ones waiting for 61 turns, and the schedule would be that late.
+const VERIFY_BATCH: usize = 4;
 
 thread_local! {
     /// The index of the runtime's thread.
@@ -205,16 +208,18 @@ impl ServiceHandle {
             send_reply(application, now_ns, received.reply_bytes);
         }
         if application.has_unverified_bytes() && !was_verifying {
-            let service = self.clone();
-            tokio::spawn(async move {
-                while service
-                    .lock_records(worker)
-                    .application
-                    .verify_pending(VERIFY_BYTES)
-                {
-                    requeue_task().await;
-                }
-            });
+            tokio::spawn(self.clone().verify_messages(worker));
+        }
+    }
+
+    /// Compares the long messages that `worker` has received.
+    async fn verify_messages(self, worker: usize) {
+        let verify_part = || (self.lock_records(worker).application).verify_pending(VERIFY_BYTES);
+        for part_count in (1_usize..).take_while(|_| verify_part()) {
+            match part_count % VERIFY_BATCH {
+                0 => yield_now().await,
+                _ => requeue_task().await,
+            }
         }
     }
 }
