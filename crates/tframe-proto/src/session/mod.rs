@@ -40,7 +40,7 @@ mod waiting;
 pub use admission::SenderState;
 pub use awaited::{AwaitedRequests, MAX_AWAIT_LEVEL, compute_margin};
 pub use backlog::{Backlog, QueueTimes, TransferTime};
-pub use budget::{Charge, Purpose, ReceiveBudget, Reservation, SendBudget, Usage};
+pub use budget::{Charge, Purpose, ReceiveBudget, Reservation, SendBudget, StarvedPeer, Usage};
 pub use drain::Phase;
 pub use fair_queue::FairQueue;
 pub use inbox::Arrival;

@@ -5,16 +5,31 @@ use std::collections::BTreeSet;
 use crate::Nanos;
 use crate::congestion::LinkState;
 use crate::engine::data::subflow::SubflowTable;
-use crate::session::{Backlog, ReceiveBudget, TransferTime, WaitingSummary};
+use crate::session::{Backlog, ReceiveBudget, StarvedPeer, TransferTime, WaitingSummary};
 use crate::stats::Counters;
 use crate::timeouts::STANDING_QUEUE_NS;
 
-/// A review is repeated no sooner than this time per waiting message.
+/// A step of a review is followed by the next no sooner than this time per waiting message.
 const REVIEW_NS_PER_MESSAGE: Nanos = 500;
+/// The same for the next review, unless a refusal is due.
+const PERIODIC_REVIEW_NS_PER_MESSAGE: Nanos = 4000;
+/// A step ends with the subflow at which it reaches this many messages, so that a backlog lengthens no pass.
+const STEP_MESSAGE_COUNT: usize = 512;
+/// A subflow takes as long as this many messages.
+const MESSAGES_PER_SUBFLOW: usize = 8;
+
+/// A review of all subflows that is in progress.
+#[derive(Default)]
+struct Review {
+    remaining_indices: BTreeSet<u32>,
+    summary: WaitingSummary,
+    starved_peer: Option<StarvedPeer>,
+}
 
 pub struct LongAdmission {
     /// Subflows that may have announced messages without a grant.
     indices: BTreeSet<u32>,
+    review: Option<Review>,
     backlog: Backlog,
     /// Whether old announcements yield to recent ones.
     is_deferring: bool,
@@ -25,6 +40,7 @@ impl Default for LongAdmission {
     fn default() -> Self {
         Self {
             indices: BTreeSet::new(),
+            review: None,
             backlog: Backlog::default(),
             is_deferring: false,
             review_at: Nanos::MAX,
@@ -45,7 +61,7 @@ impl LongAdmission {
         }
     }
 
-    /// Refuses the announced messages that cannot finish on `link`, and
+    /// Runs one step of a review, which refuses the announced messages that cannot finish on `link`, and
     /// reorders the rest. Returns the subflows whose grant priority may have changed.
     pub fn review(
         &mut self,
@@ -55,33 +71,41 @@ impl LongAdmission {
         budget: &mut ReceiveBudget,
         counters: &mut Counters,
     ) -> Vec<u32> {
-        let reviewed: Vec<u32> = std::mem::take(&mut self.indices).into_iter().collect();
-        let sessions = reviewed
-            .iter()
-            .filter_map(|&index| Some(&subflows.get(index)?.session));
-        for session in sessions.clone() {
-            if session
-                .get_reassembly()
-                .is_some_and(|reassembly| reassembly.get_priority().is_some())
+        let mut review = self.review.take().unwrap_or_else(|| Review {
+            remaining_indices: std::mem::take(&mut self.indices),
+            ..Review::default()
+        });
+        let (mut reviewed, mut work_count) = (Vec::new(), 0);
+        while work_count < STEP_MESSAGE_COUNT
+            && let Some(index) = review.remaining_indices.pop_first()
+        {
+            reviewed.push(index);
+            work_count += MESSAGES_PER_SUBFLOW;
+            if let Some(session) = subflows.get(index).map(|subflow| &subflow.session)
+                && let Some(reassembly) = session.get_reassembly()
             {
-                link.record_waiting_sender(now, session.get_remote_host());
+                work_count += reassembly.count_messages();
+                if reassembly.get_priority().is_some() {
+                    link.record_waiting_sender(now, session.get_remote_host());
+                }
+                review.starved_peer = (review.starved_peer.into_iter())
+                    .chain(reassembly.check_starvation(now))
+                    .min();
             }
         }
-        budget.starved_peer = sessions
-            .filter_map(|session| session.get_reassembly()?.check_starvation(now))
-            .min();
         let transfer = TransferTime::new(link);
-        let mut summary = WaitingSummary::default();
+        let summary = &mut review.summary;
+        let initial_count = summary.message_count;
         for &index in &reviewed {
             let Some(subflow) = subflows.get_mut(index) else {
                 continue;
             };
             let previous_count = summary.message_count;
-            let refused_count = subflow.session.review_announcements(
+            let refused_count = (subflow.session).review_announcements(
                 now,
                 transfer,
                 self.is_deferring,
-                &mut summary,
+                summary,
                 budget,
             );
             if refused_count > 0 {
@@ -92,10 +116,33 @@ impl LongAdmission {
                 self.indices.insert(index);
             }
         }
-        budget.max_waiting_length = summary.max_length;
+        let step_count = summary.message_count - initial_count;
+        self.review_at =
+            now + step_count * REVIEW_NS_PER_MESSAGE * link.get_scan_interval_factor(now);
+        if review.remaining_indices.is_empty() {
+            self.finish_review(now, review, link, budget);
+        } else {
+            self.review = Some(review);
+        }
+        reviewed
+    }
+
+    /// Applies the totals of a complete `review`, and schedules the next one.
+    fn finish_review(
+        &mut self,
+        now: Nanos,
+        review: Review,
+        link: &LinkState,
+        budget: &mut ReceiveBudget,
+    ) {
+        let summary = review.summary;
+        (budget.starved_peer, budget.max_waiting_length) =
+            (review.starved_peer, summary.max_length);
         let Some((oldest, newest)) = summary.oldest.zip(summary.newest) else {
-            (*self, budget.starved_peer) = Default::default();
-            return reviewed;
+            budget.starved_peer = None;
+            // These were announced between two steps.
+            let indices = std::mem::take(self).indices;
+            return (indices.into_iter()).for_each(|index| self.record_announcement(now, index));
         };
         self.is_deferring = self.backlog.should_defer_old(
             now,
@@ -103,12 +150,9 @@ impl LongAdmission {
             link.get_received_long_bytes(),
             (oldest, newest),
         );
-        let due_at = summary
-            .first_refusal_at
-            .unwrap_or(Nanos::MAX)
-            .min(now + STANDING_QUEUE_NS / 4);
-        let interval_ns = summary.message_count * REVIEW_NS_PER_MESSAGE;
-        self.review_at = due_at.max(now + interval_ns * link.get_scan_interval_factor(now));
-        reviewed
+        let interval_ns =
+            (summary.message_count * PERIODIC_REVIEW_NS_PER_MESSAGE).max(STANDING_QUEUE_NS / 4);
+        let due_at = (summary.first_refusal_at.unwrap_or(Nanos::MAX)).min(now + interval_ns);
+        self.review_at = self.review_at.max(due_at);
     }
 }
