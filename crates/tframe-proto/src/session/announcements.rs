@@ -88,6 +88,11 @@ impl AnnouncementWindow {
             .is_some_and(|rank| self.deferred_by_rank.remove(&(rank, number)))
     }
 
+    /// Returns whether `retain_announced` can admit a message or free memory, with `open_count` open messages.
+    pub(super) fn needs_pruning(&self, open_count: usize) -> bool {
+        self.announced.len() > open_count.min(RANK_LIMITS[0] - 1)
+    }
+
     /// Removes the announced messages that have ended in another way, such as the receipt of an earlier copy.
     pub(super) fn retain_announced(&mut self, mut is_open: impl FnMut(u64) -> bool) {
         self.announced.retain(|&number| is_open(number));

@@ -20,6 +20,12 @@ impl Engine {
             && self.bulk.link_state.has_short_traffic(now)
     }
 
+    /// Returns whether this engine or the peer of the subflow at `index` reports a backlog.
+    pub(crate) fn has_backlog_on_path(&self, now: Nanos, index: u32) -> bool {
+        self.must_report_backlog(now)
+            || (self.data.subflows.get(index)).is_some_and(|subflow| now < subflow.coalescing_end)
+    }
+
     pub(super) fn handle_backlog_report(&mut self, now: Nanos, index: u32) {
         if let Some(subflow) = self.data.subflows.get_steady_mut(index) {
             (subflow.is_coalescing, subflow.coalescing_end) = (true, now + REPORT_LIFETIME_NS);
