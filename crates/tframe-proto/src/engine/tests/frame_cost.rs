@@ -195,3 +195,48 @@ fn repeated_finish_keeps_no_scarce_receive_memory() {
         assert_eq!(pair.engines[1].get_receive_usage(), (0, 0));
     }
 }
+
+/// Returns the bytes that arrive in 3 s while 100 long messages wait for memory.
+fn count_bytes_without_grants(has_backlog: bool) -> u64 {
+    let mut pair = create_limited_pair(Limits {
+        receive_long_bytes: 100_000,
+        ..Limits::default()
+    });
+    pair.engines[1].set_delivery_paused(true);
+    (0..100).for_each(|tag| pair.send_to(1, tag, 100_000));
+    pair.run(500 * MILLISECOND);
+    if has_backlog {
+        (pair.engines[0].data.subflows.get_mut(0).unwrap()).coalescing_end = crate::Nanos::MAX;
+    }
+    let initial_bytes = pair.engines[1].get_counters().bytes_received;
+    pair.run(3 * SECOND);
+    pair.engines[1].get_counters().bytes_received - initial_bytes
+}
+
+#[test]
+fn announcements_are_rarely_repeated_to_a_peer_with_a_backlog() {
+    let [usual_bytes, backlog_bytes] = [false, true].map(count_bytes_without_grants);
+    assert!(
+        3 * backlog_bytes < usual_bytes,
+        "{backlog_bytes} against {usual_bytes}"
+    );
+}
+
+#[test]
+fn review_of_many_subflows_takes_steps_and_visits_each_once() {
+    let engine = &mut Pair::new().engines[0];
+    let (bulk, mut reviewed) = (&mut engine.bulk, Vec::new());
+    (0..1000).for_each(|index| bulk.admission.record_announcement(0, index));
+    while bulk.admission.get_deadline() != crate::Nanos::MAX {
+        let indices = bulk.admission.review(
+            bulk.admission.get_deadline(),
+            &mut bulk.link_state,
+            &mut engine.data.subflows,
+            &mut engine.delivery.receive_budget,
+            &mut engine.counters,
+        );
+        assert!(indices.len() <= 64);
+        reviewed.extend(indices);
+    }
+    assert!(reviewed.into_iter().eq(0..1000));
+}
