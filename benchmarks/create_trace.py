@@ -14,6 +14,7 @@ from dataclasses import dataclass
 LINK_BYTES_PER_NS = 3.125
 MEAN_CALL_LOAD_BYTES = 2 * (600 + 78)
 HOT_SPOT_INTERVAL_NS = 2_000_000
+MOVING_PEER_INTERVAL_NS = 5_000_000
 WAVE_INTERVAL_NS = 500_000
 
 Row = tuple[int, int, int, int, int]
@@ -39,6 +40,12 @@ def choose_dominant_peer(source: int, time_ns: float, host_count: int) -> int:
     return choose_uniform(source, time_ns, host_count)
 
 
+def choose_moving_peer(source: int, time_ns: float, host_count: int) -> int:
+    """One peer gets all of a host's traffic, and another peer every 5 ms."""
+    offset = (host_count // 2 + int(time_ns // MOVING_PEER_INTERVAL_NS)) % (host_count - 1) + 1
+    return (source + offset) % host_count
+
+
 @dataclass(frozen=True)
 class Pattern:
     choose_destination: Callable[[int, float, int], int] = choose_uniform
@@ -51,6 +58,7 @@ PATTERNS = {
     "hot-spots": Pattern(choose_hot_spot, max_long_bytes=1 << 20),
     "waves": Pattern(max_long_bytes=256 << 10, long_interval_ns=WAVE_INTERVAL_NS),
     "dominant-peer": Pattern(choose_dominant_peer),
+    "moving-peer": Pattern(choose_moving_peer),
     "mid-sized": Pattern(max_long_bytes=64 << 10),
 }
 

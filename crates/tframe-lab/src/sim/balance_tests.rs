@@ -1,6 +1,9 @@
-//! How often peers move between the engines of one server.
+//! How peers move between engines, and when they spread over several.
+
+use std::ops::Range;
 
 use fastrand::Rng;
+use tframe_proto::{MICROSECOND, Nanos};
 
 use super::{MILLISECOND, SimOptions, SimReport, Simulation};
 use crate::report::RunOptions;
@@ -8,13 +11,39 @@ use crate::workload::{Trace, TraceRow, Workload};
 
 const PEER_COUNT: u32 = 60;
 
-/// Sends the server a call every 2 µs, and on average a message of 2 MB every 4 ms.
-fn run_server(duration_ms: u64) -> SimReport {
+/// Returns a simulation of `rows` whose measured interval starts at `warmup_ns`.
+fn create_replay(hosts: u32, rows: Vec<TraceRow>, warmup_ns: Nanos) -> Simulation {
     let run = RunOptions {
-        hosts: PEER_COUNT + 1,
+        hosts,
         ..RunOptions::default()
     };
     let mut simulation = Simulation::new(&run, &SimOptions::default()).unwrap();
+    let workload = Workload::replay(
+        Trace::from_rows(hosts, rows),
+        *simulation.workloads[0].1.get_parameters(),
+    );
+    simulation.window = workload.get_window(Some(warmup_ns));
+    simulation.workloads = vec![(0, workload)];
+    simulation
+}
+
+/// Returns a call of 600 bytes each way in every `interval_ns` of `times`.
+fn create_calls(
+    (source, destination): (u32, u32),
+    times: Range<Nanos>,
+    interval_ns: usize,
+) -> impl Iterator<Item = TraceRow> {
+    times.step_by(interval_ns).map(move |time_ns| TraceRow {
+        time_ns,
+        source,
+        destination,
+        request_bytes: 600,
+        reply_bytes: 600,
+    })
+}
+
+/// Sends the server a call every 2 µs, and on average a message of 2 MB every 4 ms.
+fn run_server(duration_ms: u64) -> SimReport {
     let mut random = Rng::with_seed(1);
     let create_row = |time_ns| {
         let (request_bytes, reply_bytes) = match random.u32(..2000) {
@@ -30,12 +59,11 @@ fn run_server(duration_ms: u64) -> SimReport {
         }
     };
     let rows = (0..duration_ms * MILLISECOND).step_by(2000).map(create_row);
-    let workload = Workload::replay(
-        Trace::from_rows(PEER_COUNT + 1, rows.collect()),
-        *simulation.workloads[0].1.get_parameters(),
+    let mut simulation = create_replay(
+        PEER_COUNT + 1,
+        rows.collect(),
+        duration_ms * MILLISECOND / 2,
     );
-    simulation.window = workload.get_window(Some(duration_ms * MILLISECOND / 2));
-    simulation.workloads = vec![(0, workload)];
     simulation.observed = PEER_COUNT..PEER_COUNT + 1;
     simulation.run(&|_| {})
 }
@@ -49,4 +77,45 @@ fn long_messages_move_no_peer_under_a_steady_load() {
         "{early_count} moves after 100 ms, and {late_count} after 400 ms"
     );
     assert!(late.common.core_load_max_over_mean < 1.2, "{late}");
+}
+
+/// A core carries about 1.7 million such calls a second, so this is a lasting overload of one.
+const DOMINANT_INTERVAL_NS: usize = 500;
+
+/// Returns the calls of host 0 to each of `peers` in turn, for `duration_ns` each.
+fn create_dominant_calls(
+    peers: Range<u32>,
+    start_ns: Nanos,
+    duration_ns: Nanos,
+) -> impl Iterator<Item = TraceRow> {
+    (0..).zip(peers).flat_map(move |(index, peer)| {
+        let start_ns = start_ns + index * duration_ns;
+        create_calls(
+            (0, peer),
+            start_ns..start_ns + duration_ns,
+            DOMINANT_INTERVAL_NS,
+        )
+    })
+}
+
+#[test]
+fn each_new_dominant_peer_spreads_before_its_backlog_grows() {
+    let rows = create_dominant_calls(1..4, 0, 4 * MILLISECOND);
+    let report = create_replay(4, rows.collect(), 0).run(&|_| {});
+    let measurements = &report.common.measurements;
+    assert_eq!(
+        measurements.messages.delivered,
+        measurements.messages.offered
+    );
+    assert!(measurements.short_latency_us.p99 < 100.0, "{report}");
+}
+
+#[test]
+fn batches_of_calls_open_no_extra_subflow() {
+    let rows = (0..20).flat_map(|index| {
+        let start_ns = index * 500 * MICROSECOND;
+        create_calls((0, 1), start_ns..start_ns + 50, 1)
+    });
+    let report = create_replay(2, rows.collect(), 0).run(&|_| {});
+    assert_eq!(report.counters["extra_subflows_opened"], 0, "{report}");
 }

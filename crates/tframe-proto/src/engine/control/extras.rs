@@ -11,7 +11,7 @@ use crate::{FailureReason, Nanos, PathKind};
 
 impl Engine {
     /// Dials another subflow to the peer of a framed one, if the limits allow it.
-    fn open_extra(&mut self, now: Nanos, index: u32, role: ExtraRole) -> Option<()> {
+    fn open_extra(&mut self, now: Nanos, index: u32, role: ExtraRole) -> Option<SubflowId> {
         self.data.get_flow(index)?;
         let sibling = self.data.subflows.get(index)?;
         let (sibling, peer, address) = (sibling.id, sibling.peer, sibling.dialer.address?);
@@ -30,20 +30,23 @@ impl Engine {
         subflow.extra = Some(ExtraMonitor::new(now, role).into());
         subflow.dialer.address = Some(address);
         subflow.dialer.request_path(now, EXTRA_ATTEMPT_NS);
-        Some(())
+        Some(id)
     }
 
-    /// Adds a subflow beside one that saturates this engine, if another engine could serve it.
+    /// Adds a subflow beside one that saturates this engine, if another engine could serve it. The engine
+    /// with the fewest messages dials it, so that the handshake neither waits in this one's backlog nor adds to it.
     pub(crate) fn split_subflow(&mut self, now: Nanos, index: u32) {
         let Some(id) = self.data.subflows.get(index).map(|subflow| subflow.id) else {
             return;
         };
         let counts = self.count_parallel_siblings(id);
         if counts.iter().sum::<usize>() + 1 < counts.len()
-            && (0..counts.len())
-                .any(|engine| counts[engine] == 0 && !self.group.is_saturated(now, engine))
+            && let Some(target) = (0..counts.len())
+                .filter(|&engine| counts[engine] == 0 && !self.group.is_saturated(now, engine))
+                .min_by_key(|&engine| self.group.get_message_rate(now, engine).to_bits())
+            && let Some(extra) = self.open_extra(now, index, ExtraRole::Parallel)
         {
-            self.open_extra(now, index, ExtraRole::Parallel);
+            self.move_peer(extra.index, target);
         }
     }
 
