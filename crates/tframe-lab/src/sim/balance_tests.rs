@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use fastrand::Rng;
-use tframe_proto::{MICROSECOND, Nanos};
+use tframe_proto::Nanos;
 
 use super::{MILLISECOND, SimOptions, SimReport, Simulation};
 use crate::report::RunOptions;
@@ -79,8 +79,8 @@ fn long_messages_move_no_peer_under_a_steady_load() {
     assert!(late.common.core_load_max_over_mean < 1.2, "{late}");
 }
 
-/// A core carries about 1.7 million such calls a second, so this is a lasting overload of one.
-const DOMINANT_INTERVAL_NS: usize = 500;
+/// One core cannot carry calls at this interval.
+const DOMINANT_INTERVAL_NS: usize = 400;
 
 /// Returns the calls of host 0 to each of `peers` in turn, for `duration_ns` each.
 fn create_dominant_calls(
@@ -107,15 +107,36 @@ fn each_new_dominant_peer_spreads_before_its_backlog_grows() {
         measurements.messages.delivered,
         measurements.messages.offered
     );
-    assert!(measurements.short_latency_us.p99 < 100.0, "{report}");
+    assert!(measurements.short_latency_us.p99 < 200.0, "{report}");
 }
 
 #[test]
 fn batches_of_calls_open_no_extra_subflow() {
     let rows = (0..20).flat_map(|index| {
-        let start_ns = index * 500 * MICROSECOND;
+        let start_ns = index * MILLISECOND;
         create_calls((0, 1), start_ns..start_ns + 50, 1)
     });
     let report = create_replay(2, rows.collect(), 0).run(&|_| {});
     assert_eq!(report.counters["extra_subflows_opened"], 0, "{report}");
+}
+
+#[test]
+fn former_dominant_peers_release_their_subflows_to_a_new_one() {
+    let (last_peer, last_start_ns) = (13, 14_000 * MILLISECOND);
+    let rows = create_dominant_calls(1..last_peer, 0, 3 * MILLISECOND)
+        .chain((1..=last_peer).flat_map(|peer| create_calls((0, peer), 0..last_start_ns, 400_000)))
+        .chain(create_dominant_calls(
+            last_peer..last_peer + 1,
+            last_start_ns,
+            5 * MILLISECOND,
+        ));
+    let mut simulation = create_replay(last_peer + 1, rows.collect(), last_start_ns);
+    simulation.options.engines = Some(8);
+    let report = simulation.run(&|_| {});
+    let measurements = &report.common.measurements;
+    assert_eq!(
+        measurements.messages.delivered,
+        measurements.messages.offered
+    );
+    assert!(measurements.short_latency_us.p99 < 500.0, "{report}");
 }

@@ -83,6 +83,8 @@ pub struct ExtraUsage {
     pub is_retired: bool,
     pub is_idle: bool,
     pub is_peer_drained: bool,
+    /// Whether its load is light while the endpoint has few extra subflows left to open.
+    pub is_surplus: bool,
     /// Sent and received.
     pub message_count: u64,
 }
@@ -142,7 +144,10 @@ impl ExtraMonitor {
             }
         } else if usage.is_peer_drained && usage.is_idle {
             ExtraStep::Close
-        } else if usage.is_retired || now >= self.used_at + idle_ns {
+        } else if usage.is_retired
+            || now >= self.used_at + idle_ns
+            || (usage.is_surplus && self.role == ExtraRole::Parallel)
+        {
             // An idle peer answers within a round trip, and a new path would restart the exchange.
             if !std::mem::replace(&mut self.is_draining, true) {
                 self.check_at = now + CLOSING_TIMEOUT_NS;
@@ -191,6 +196,7 @@ mod tests {
             is_retired: false,
             is_idle: true,
             is_peer_drained: false,
+            is_surplus: false,
             message_count: 5000,
         };
         assert_eq!(check(usage), Keep);

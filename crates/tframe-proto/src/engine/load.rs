@@ -187,6 +187,12 @@ impl LoadMeter {
         self.engine * self.weight.invert()
     }
 
+    /// Returns the total load of the subflow at `index`.
+    pub fn get_subflow_load(&self, index: u32) -> f64 {
+        (self.subflows.get(index as usize))
+            .map_or(0.0, |&load| (load * self.weight.invert()).get_total())
+    }
+
     /// Iterates over the indices and the total loads of the subflows that have any.
     pub fn iter_subflows(&self) -> impl Iterator<Item = (u32, f64)> {
         let factor = self.weight.invert();

@@ -55,6 +55,11 @@ impl Registry {
         Some(id)
     }
 
+    /// Returns whether half of the limit on extra subflows is in use.
+    pub fn are_extras_scarce(&self) -> bool {
+        self.extras.subflows.len() >= MAX_EXTRAS / 2
+    }
+
     pub fn find_connected_primary(&self, peer: PeerId) -> Option<SubflowId> {
         self.find_peer_subflow(peer).filter(|id| {
             let entry = &self.entries[id.index as usize];

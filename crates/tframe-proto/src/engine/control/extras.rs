@@ -2,6 +2,7 @@
 
 use crate::connection::{Admission, ExtraMonitor, ExtraStep, ExtraUsage};
 use crate::engine::Engine;
+use crate::engine::balance::MIN_LOAD;
 use crate::event::SubflowId;
 use crate::path::Flow;
 use crate::timeouts::EXTRA_ATTEMPT_NS;
@@ -139,6 +140,9 @@ impl Engine {
             is_retired: self.group.find_containing_set(id).is_none(),
             is_idle,
             is_peer_drained: session.is_peer_drained(),
+            is_surplus: self.config.min_parallel_subflows <= 1
+                && self.balancer.meter.get_subflow_load(id.index) < MIN_LOAD
+                && (self.group).with_registry(|registry| registry.are_extras_scarce()),
             message_count: session.get_sent_count() + session.get_received_count(),
         };
         match monitor.check_usage(now, usage) {
