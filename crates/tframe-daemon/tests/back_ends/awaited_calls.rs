@@ -302,7 +302,9 @@ fn task_keeps_its_await_level_for_its_next_calls(back_end: &BackEnd) {
     });
 }
 
-fn calls_that_a_task_leaves_unread_do_not_use_up_its_await_levels(back_end: &BackEnd) {
+/// In each round, a task polls one call `poll_count` times and awaits another. Returns the duration of each round.
+fn run_rounds_with_unread_calls(back_end: &BackEnd, poll_count: usize) -> Vec<Duration> {
+    let mut durations = Vec::new();
     let length = REPLY_LENGTHS[1];
     let [client, server] = [(); 2].map(|()| bind_endpoint(back_end, &create_config(length)));
     let (address, reply) = (server.get_info().address, Bytes::from(vec![7; length]));
@@ -310,8 +312,9 @@ fn calls_that_a_task_leaves_unread_do_not_use_up_its_await_levels(back_end: &Bac
         let waker = Waker::from(Arc::new(CountingWaker(0.into(), thread::current())));
         let (mut context, mut unread_calls) = (Context::from_waker(&waker), Vec::new());
         for _ in 0..CALL_COUNT {
+            let start = std::time::Instant::now();
             let [mut unread_call, mut call] = [(); 2].map(|()| client.call(address, b"").unwrap());
-            _ = unread_call.poll_reply(&mut context);
+            _ = (0..poll_count).all(|_| unread_call.poll_reply(&mut context).is_pending());
             unread_calls.push(unread_call);
             let outcome = loop {
                 match call.poll_reply(&mut context) {
@@ -320,6 +323,25 @@ fn calls_that_a_task_leaves_unread_do_not_use_up_its_await_levels(back_end: &Bac
                 }
             };
             outcome.unwrap();
+            durations.push(start.elapsed());
         }
     });
+    durations
+}
+
+fn calls_that_a_task_leaves_unread_do_not_use_up_its_await_levels(back_end: &BackEnd) {
+    run_rounds_with_unread_calls(back_end, 1);
+}
+
+/// See journal/bugs/each-call-waits-for-its-await-level.md. A slow machine only lengthens the rounds.
+#[test]
+#[should_panic(expected = "each call waits for its await level")]
+fn calls_that_a_task_polls_twice_and_leaves_unread_do_not_delay_its_later_ones() {
+    let durations = run_rounds_with_unread_calls(&BackEnd::create_framed(), 2);
+    let last_durations = &durations[CALL_COUNT * 3 / 4..];
+    assert!(
+        last_durations.iter().sum::<Duration>()
+            < Duration::from_millis(last_durations.len() as u64),
+        "each call waits for its await level: {durations:?}"
+    );
 }

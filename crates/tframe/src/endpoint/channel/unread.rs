@@ -118,28 +118,48 @@ impl Notifications {
     }
 }
 
-/// By the address of its waker, the raised await level of a task, and the tag of its last call with that level.
+struct RaisedTask {
+    /// Its last call with [`TASK_LEVEL`].
+    last_tag: u64,
+    /// Whether it has polled another call while that one was unread.
+    may_leave_calls: bool,
+}
+
+/// The tasks that keep [`TASK_LEVEL`], by the address of their waker.
 #[derive(Default)]
-pub(super) struct RaisedTasks(FxHashMap<usize, (u8, u64)>);
+pub(super) struct RaisedTasks(FxHashMap<usize, RaisedTask>);
 
 impl RaisedTasks {
-    fn insert_task(&mut self, waker: &Waker, level: u8, tag: u64) {
+    fn insert_task(&mut self, waker: &Waker, tag: u64) {
         if self.0.len() == MAX_RAISED_TASKS {
             self.0.clear();
         }
-        self.0.insert(waker.data().addr(), (level, tag));
+        let task = RaisedTask {
+            last_tag: tag,
+            may_leave_calls: false,
+        };
+        self.0.entry(waker.data().addr()).or_insert(task).last_tag = tag;
     }
 
-    /// Returns the level for the call with `tag` that `waker` polls. A task passes its own on only after it has read
-    /// its last call, so a set of calls that it polls once cannot fill that margin.
-    fn select_level(&mut self, waker: &Waker, tag: u64, slots: &mut Slots) -> u8 {
-        match self.0.get_mut(&waker.data().addr()) {
-            Some((level, last_tag)) if slots.get_mut(*last_tag).is_none() => {
-                *last_tag = tag;
-                *level
-            }
-            _ => 1,
+    /// Returns the level for the call with `tag` that `waker` polls, and whether to wake it for a second poll.
+    ///
+    /// A task passes its level on only after it has read its last call, so a set of calls that it polls once cannot
+    /// fill that margin. One that may leave calls unread must also poll the next call twice.
+    fn select_level(&mut self, waker: &Waker, tag: u64, slots: &mut Slots) -> (u8, bool) {
+        let Some(task) = self.0.get_mut(&waker.data().addr()) else {
+            return (1, false);
+        };
+        if slots.get_mut(task.last_tag).is_some() {
+            task.may_leave_calls |= tag != task.last_tag;
+            return (1, false);
         }
+        let is_first_poll =
+            (slots.get_mut(tag)).is_some_and(|slot| matches!(slot.state, Progress::Pending(_, 0)));
+        if task.may_leave_calls && is_first_poll {
+            return (1, true);
+        }
+        task.last_tag = tag;
+        (TASK_LEVEL, false)
     }
 }
 
@@ -204,10 +224,13 @@ impl Channel {
             raised_tasks,
             ..
         } = &mut *state;
-        let level = raised_tasks.select_level(waker, tag, slots);
+        let (level, must_wake) = raised_tasks.select_level(waker, tag, slots);
         match slots.mark_awaited(tag, level) {
             Some(command) => self.push_and_unlock(state, command),
             None => drop(state),
+        }
+        if must_wake {
+            waker.wake_by_ref();
         }
         if open_level > level {
             self.notifications.schedule_await_check();
@@ -231,7 +254,7 @@ impl Channel {
                     .as_ref()
                     .filter(|_| min_level == TASK_LEVEL && *level < min_level)
                 {
-                    raised_tasks.insert_task(waker, min_level, slot.tag);
+                    raised_tasks.insert_task(waker, slot.tag);
                 }
                 if *level < min_level || is_repeated {
                     *level = min_level.max(*level);
@@ -242,5 +265,35 @@ impl Channel {
         }
         self.flush_and_unlock(state, Urgency::Immediate);
         wakers.into_iter().for_each(Waker::wake);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::interface::{Operation, Target};
+    use crate::sends::Charge;
+
+    #[test]
+    fn task_that_has_left_a_call_unread_keeps_its_level_for_those_that_it_polls_twice() {
+        let (mut slots, mut tasks) = (Slots::new(&Limits::default()), RaisedTasks::default());
+        let [first, left, raised, unread, awaited] = [(); 5].map(|()| {
+            let (target, charge) = (Target::Name("".into()), Charge::new(Operation::Call, 0));
+            slots.insert(target, charge, Progress::Pending(None, 0))
+        });
+        let waker = Waker::noop();
+        let poll_call = |tasks: &mut RaisedTasks, slots: &mut Slots, tag| {
+            let result = tasks.select_level(waker, tag, slots);
+            slots.mark_awaited(tag, result.0);
+            result
+        };
+        tasks.insert_task(waker, first);
+        slots.remove(first);
+        assert_eq!(poll_call(&mut tasks, &mut slots, left), (TASK_LEVEL, false));
+        assert_eq!(poll_call(&mut tasks, &mut slots, raised), (1, false));
+        tasks.insert_task(waker, raised);
+        slots.remove(raised);
+        let results = [unread, awaited, awaited].map(|tag| poll_call(&mut tasks, &mut slots, tag));
+        assert_eq!(results, [(1, true), (1, true), (TASK_LEVEL, false)]);
     }
 }
