@@ -100,7 +100,8 @@ pub struct Config {
     /// `journal/library-polling.md`.
     pub busy_poll: bool,
     /// The longest that an engine polls without work before it sleeps, in microseconds. It polls only
-    /// while its CPU is free and most of its idle time is in waits below a fifth of this.
+    /// while its CPU is free and most of its idle time is in waits below a fifth of this. The same holds
+    /// for a tokio worker that has a shard of an [`Endpoint`](crate::Endpoint).
     pub spin_us: u64,
     /// After this many seconds without a packet, a peer counts as disconnected, and its unanswered requests are
     /// cancelled. It is at least 10, because a paused peer is silent too.
