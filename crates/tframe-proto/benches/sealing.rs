@@ -19,8 +19,8 @@ const SLICE_COUNT: usize = 101;
 const CALLS_PER_SLICE: usize = 4000;
 const CALL_BYTES: usize = 600;
 const LONG_BYTES: usize = 4 << 20;
-/// The payload of a full segment with timestamps.
-const SEGMENT_BYTES: usize = 1448;
+/// The payload of a full sealed segment with timestamps.
+const SEGMENT_BYTES: usize = 1440;
 const MAC_BYTES: usize = 16;
 const PASS_NS: Nanos = 5000;
 

@@ -16,6 +16,9 @@ use crate::collections::prefetch_bytes;
 /// Length of the authentication tag that ends each sealed unit.
 pub const MAC_BYTES: usize = tframe_aead::TAG_BYTES;
 
+/// Length of the cipher's block, which divides `MAC_BYTES`. A partial last block adds a tenth to the time of a segment.
+pub const BLOCK_BYTES: usize = 16;
+
 const SECRET_BYTES: usize = 32;
 const MAX_KEY_BYTES: usize = 32;
 const KEY_LABEL: &[u8] = b"tframe keys";

@@ -85,6 +85,7 @@ impl Pair {
         let create_settings = |nonce| FramingSettings {
             nonce,
             device_segment_size: 1460,
+            segment_alignment: 1,
             segment_limit: usize::MAX,
             has_separate_link: false,
             accepts_separate_link: false,

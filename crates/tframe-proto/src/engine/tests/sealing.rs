@@ -17,7 +17,7 @@ pub(super) const SEQUENCE_OFFSET: usize = 24;
 pub(super) const WINDOW_OFFSET: usize = 34;
 /// IPv4 and TCP without options.
 pub(super) const HEADER_BYTES: usize = 40;
-const SEGMENT_BYTES: usize = 1460;
+const SEGMENT_BYTES: usize = 1456;
 
 /// Returns sealed engines whose keys protect `1 << generation_bits` bytes each.
 pub(super) fn create_sealed_pair(generation_bits: u32, configure: impl Fn(&mut Config)) -> Pair {
@@ -432,4 +432,21 @@ fn a_replayed_stream_opens_no_path() {
     assert_eq!(pair.list_payloads(1), [create_payload(1, 300)]);
     let counters = pair.engines[1].get_counters();
     assert_eq!((counters.paths_opened, counters.dropped_bad_record), (1, 1));
+}
+
+#[test]
+fn sealed_segments_are_whole_blocks_of_the_cipher() {
+    for (mtu, expected_bytes) in [(1500, 1456), (1496, 1456), (1280, 1232), (9000, 8960)] {
+        let mut pair = create_sealed_pair(32, |config| config.mtu = mtu);
+        pair.send_to(1, 1, 100_000);
+        pair.run(20 * MILLISECOND);
+        assert_eq!(pair.list_confirmed_tags(), [1]);
+        for engine in &pair.engines {
+            assert_eq!(
+                get_flow(engine).get_segment_size(),
+                expected_bytes,
+                "mtu {mtu}"
+            );
+        }
+    }
 }
