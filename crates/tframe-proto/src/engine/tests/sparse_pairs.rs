@@ -30,6 +30,15 @@ fn finish_isolated_call(pair: &mut Pair) {
     (pair.engines[1].reply(pair.now, request, b"data".into(), options)).unwrap();
 }
 
+fn count_packets(pair: &mut Pair, duration_ns: Nanos) -> usize {
+    let mut packet_count = 0;
+    pair.run_with(duration_ns, |packet| {
+        packet_count += 1;
+        vec![packet]
+    });
+    packet_count
+}
+
 fn compute_sleep_duration(pair: &mut Pair, side: usize) -> Nanos {
     pair.engines[side].drop_cancelled_timers(pair.now);
     pair.engines[side].get_next_deadline() - pair.now
@@ -53,4 +62,13 @@ fn open_call_keeps_its_timers() {
     for side in 0..2 {
         assert!(compute_sleep_duration(&mut pair, side) <= CALLER_KEEPALIVE_NS);
     }
+}
+
+#[test]
+fn isolated_reply_is_confirmed_and_acknowledged_without_a_timer() {
+    let mut pair = create_new_pair();
+    finish_isolated_call(&mut pair);
+    assert_eq!(count_packets(&mut pair, 30 * MICROSECOND), 3);
+    assert!(matches!(pair.events[1][..], [Event::Confirmed { .. }]));
+    assert_eq!(count_packets(&mut pair, SECOND), 0);
 }
