@@ -1,7 +1,7 @@
 //! The packets and the wake-ups of a pair that calls rarely.
 
 use super::*;
-use crate::timeouts::{CALLER_KEEPALIVE_NS, KEEPALIVE_NS};
+use crate::timeouts::{CALLER_KEEPALIVE_NS, KEEPALIVE_NS, NAT_KEEPALIVE_NS};
 use crate::{MILLISECOND, SECOND};
 
 /// Returns a pair whose path has been silent for less than `NAT_KEEPALIVE_NS`.
@@ -71,4 +71,10 @@ fn isolated_reply_is_confirmed_and_acknowledged_without_a_timer() {
     assert_eq!(count_packets(&mut pair, 30 * MICROSECOND), 3);
     assert!(matches!(pair.events[1][..], [Event::Confirmed { .. }]));
     assert_eq!(count_packets(&mut pair, SECOND), 0);
+}
+
+#[test]
+fn dial_back_check_of_an_idle_flow_takes_five_packets() {
+    let mut pair = create_new_pair();
+    assert_eq!(count_packets(&mut pair, 10 * NAT_KEEPALIVE_NS), 5);
 }
