@@ -10,12 +10,15 @@ use smallvec::SmallVec;
 
 use crate::Nanos;
 use crate::timeouts::{
-    CONNECTED_SLOT_NS, MAX_YIELD_NS, MIN_YIELD_NS, PERSISTENT_DIAL_GAP_NS, UNANSWERED_SLOT_NS,
+    CONNECTED_SLOT_NS, LATE_HELLO_MEMORY_NS, LATE_HELLO_NS, MAX_YIELD_NS, MIN_YIELD_NS,
+    PERSISTENT_DIAL_GAP_NS, UNANSWERED_SLOT_NS,
 };
 
 const SLOT_COUNT: usize = 32;
 /// This many concurrent dials suggest that a whole fleet is starting.
 const BURST_DIAL_COUNT: usize = 8;
+/// A reduced limit has one further slot for this many waiting requests, which bounds their wait in handshakes.
+const REQUESTS_PER_SLOT: usize = 16;
 
 /// Returns whether the endpoint at `local` lets the one at `remote` dial first. It is true for exactly
 /// one of the two, and for about half of an endpoint's peers.
@@ -27,11 +30,17 @@ pub fn yields_first_dial(local: SocketAddr, remote: SocketAddr) -> bool {
 /// Starts dials in the order of their requests, as fast as earlier ones finish. Thousands of
 /// simultaneous handshakes would all finish late. Only the slot of a dead or paused peer expires.
 ///
+/// Late hellos show that the hosts lack CPU time, and reduce the number of slots. Further handshakes would then
+/// only lengthen each round trip, until probes, pings and lease renewals take that time. See `journal/cold-start.md`.
+///
 /// Two endpoints that dial each other at once leave a second firewall entry. So during a burst, one
 /// side of each new pair waits for the other.
 pub struct DialLimiter<K> {
     /// The holders of the slots and when each expires.
     slots: VecDeque<(K, Nanos)>,
+    /// The limit that the hellos' delays have set, and when it lapses.
+    reduced_limit: usize,
+    reduced_until: Nanos,
     waiting: VecDeque<K>,
     /// Requests that wait for the other side, and since when.
     yielded: VecDeque<(K, Nanos)>,
@@ -47,6 +56,8 @@ impl<K> Default for DialLimiter<K> {
     fn default() -> Self {
         Self {
             slots: VecDeque::new(),
+            reduced_limit: SLOT_COUNT,
+            reduced_until: 0,
             waiting: VecDeque::new(),
             yielded: VecDeque::new(),
             burst_until: 0,
@@ -117,6 +128,25 @@ impl<K: Copy + Eq + Hash> DialLimiter<K> {
         }
     }
 
+    /// Records that a dial's hello has been answered `delay_ns` later than the kernel's round trip explains.
+    pub fn record_hello_delay(&mut self, now: Nanos, delay_ns: Nanos) {
+        if now >= self.reduced_until {
+            self.reduced_limit = SLOT_COUNT;
+        }
+        if delay_ns < LATE_HELLO_NS {
+            self.reduced_limit = (self.reduced_limit + 1).min(SLOT_COUNT);
+        } else {
+            self.reduced_limit = self.reduced_limit.div_ceil(2);
+            self.reduced_until = now + LATE_HELLO_MEMORY_NS;
+        }
+    }
+
+    /// Returns from when a dial may start, if at most `count` may be in progress without late hellos.
+    fn get_start_time(&self, count: usize) -> Nanos {
+        let reduced_count = self.reduced_limit + self.waiting.len() / REQUESTS_PER_SLOT;
+        (self.get_free_time(reduced_count).min(self.reduced_until)).max(self.get_free_time(count))
+    }
+
     /// Returns from when fewer than `count` slots are held.
     fn get_free_time(&self, count: usize) -> Nanos {
         let Some(index) = self.slots.len().checked_sub(count) else {
@@ -160,10 +190,10 @@ impl<K: Copy + Eq + Hash> DialLimiter<K> {
     #[inline]
     fn get_slot_time(&self) -> Nanos {
         if !self.waiting.is_empty() {
-            return self.get_free_time(SLOT_COUNT);
+            return self.get_start_time(SLOT_COUNT);
         }
         self.yielded.front().map_or(Nanos::MAX, |&(_, since)| {
-            self.get_free_time(BURST_DIAL_COUNT)
+            self.get_start_time(BURST_DIAL_COUNT)
                 .clamp(since + MIN_YIELD_NS, since + MAX_YIELD_NS)
         })
     }
@@ -212,6 +242,23 @@ mod tests {
                 (SLOT_COUNT + 1 - BURST_DIAL_COUNT, SLOT_COUNT + 1)
             ]
         );
+    }
+
+    #[test]
+    fn late_hellos_reduce_the_slots_until_prompt_ones_follow_or_they_lapse() {
+        for (prompt_count, now, request_count, expected_count) in [
+            (0, 0, 10, 1),
+            (0, 0, 100, 6),
+            (3, 0, 10, 4),
+            (0, LATE_HELLO_MEMORY_NS, 100, SLOT_COUNT),
+        ] {
+            let mut limiter = DialLimiter::default();
+            (0..5).for_each(|_| limiter.record_hello_delay(0, LATE_HELLO_NS));
+            (0..prompt_count).for_each(|_| limiter.record_hello_delay(0, LATE_HELLO_NS - 1));
+            (0..request_count).for_each(|key| limiter.request_slot(now, key, false));
+            let started_count = std::iter::from_fn(|| limiter.assign_slot(now)).count();
+            assert_eq!(started_count, expected_count);
+        }
     }
 
     #[test]
