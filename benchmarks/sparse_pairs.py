@@ -118,7 +118,7 @@ def run_fleet(options: argparse.Namespace, directory: Path) -> None:
         f"taskset -c {options.cpus} {options.binary} fleet run --start {start} --output {directory}/records "
         f"--hosts {','.join(f'10.88.{index}.2' for index in range(HOST_COUNT))} --long-share 0 --warm-up-s 0 "
         f"--endpoints {options.endpoints} --rate {rate:g} --duration-s {options.duration_s} "
-        f"--timeout-ms {options.timeout_s * 1000} {'--no-baseline' * options.classify}"
+        f"--timeout-ms {options.timeout_s * 1000} {'--no-baseline' * options.no_baseline}"
     )
     capture = open_capture(router) if options.classify else None
     machines: list[subprocess.Popen[bytes]] = []
@@ -126,7 +126,7 @@ def run_fleet(options: argparse.Namespace, directory: Path) -> None:
         for index, host in enumerate(hosts):
             with host.enter(), (directory / f"machine{index}.log").open("w") as log:
                 machines.append(subprocess.Popen(command.split(), stdout=log, stderr=log))
-        for transport in ["tframe"] if capture else ["tframe", "tcp-tuned"]:
+        for transport in ["tframe"] if options.no_baseline else ["tframe", "tcp-tuned"]:
             samples = []
             for share in (0, 0.5, 1):
                 time.sleep(max(0, start + share * options.duration_s - 0.02 - time.time()))
@@ -159,9 +159,12 @@ def main() -> None:
     parser.add_argument("--rate", type=float, help="calls per second and endpoint, instead of --interval-s")
     parser.add_argument("--duration-s", type=int, default=8, help="of each transport's phase")
     parser.add_argument("--timeout-s", type=int, default=5, help="of a call")
-    parser.add_argument("--classify", action="store_true", help="count tframe's packets by kind; no baseline")
+    parser.add_argument("--no-baseline", action="store_true", help="omit tuned TCP")
+    parser.add_argument("--classify", action="store_true", help="count packets by kind, without tuned TCP")
+    options = parser.parse_args()
+    options.no_baseline |= options.classify
     with tempfile.TemporaryDirectory() as directory:
-        run_fleet(parser.parse_args(), Path(directory))
+        run_fleet(options, Path(directory))
 
 
 if __name__ == "__main__":
