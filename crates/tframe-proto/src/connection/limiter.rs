@@ -19,6 +19,8 @@ const SLOT_COUNT: usize = 32;
 const BURST_DIAL_COUNT: usize = 8;
 /// A reduced limit has one further slot for this many waiting requests, which bounds their wait in handshakes.
 const REQUESTS_PER_SLOT: usize = 16;
+/// Three late hellos in a row reduce the limit to this.
+const BUSY_SLOT_COUNT: usize = SLOT_COUNT / 8;
 
 /// Returns whether the endpoint at `local` lets the one at `remote` dial first. It is true for exactly
 /// one of the two, and for about half of an endpoint's peers.
@@ -41,6 +43,8 @@ pub struct DialLimiter<K> {
     /// The limit that the hellos' delays have set, and when it lapses.
     reduced_limit: usize,
     reduced_until: Nanos,
+    /// Until when a flow that passed its verification shows that no proxy causes the late hellos.
+    verified_until: Nanos,
     waiting: VecDeque<K>,
     /// Requests that wait for the other side, and since when.
     yielded: VecDeque<(K, Nanos)>,
@@ -58,6 +62,7 @@ impl<K> Default for DialLimiter<K> {
             slots: VecDeque::new(),
             reduced_limit: SLOT_COUNT,
             reduced_until: 0,
+            verified_until: 0,
             waiting: VecDeque::new(),
             yielded: VecDeque::new(),
             burst_until: 0,
@@ -139,6 +144,18 @@ impl<K: Copy + Eq + Hash> DialLimiter<K> {
             self.reduced_limit = self.reduced_limit.div_ceil(2);
             self.reduced_until = now + LATE_HELLO_MEMORY_NS;
         }
+    }
+
+    /// Records that a dial's flow has passed its verification, after hellos with `delay_ns`.
+    pub fn record_verification(&mut self, now: Nanos, delay_ns: Nanos) {
+        if delay_ns >= LATE_HELLO_NS {
+            self.verified_until = now + LATE_HELLO_MEMORY_NS;
+        }
+    }
+
+    /// Returns whether most hellos are late, and come from busy hosts and not through a distant proxy.
+    pub fn has_busy_peers(&self, now: Nanos) -> bool {
+        self.reduced_limit <= BUSY_SLOT_COUNT && now < self.reduced_until.min(self.verified_until)
     }
 
     /// Returns from when a dial may start, if at most `count` may be in progress without late hellos.
@@ -258,6 +275,21 @@ mod tests {
             (0..request_count).for_each(|key| limiter.request_slot(now, key, false));
             let started_count = std::iter::from_fn(|| limiter.assign_slot(now)).count();
             assert_eq!(started_count, expected_count);
+        }
+    }
+
+    #[test]
+    fn peers_are_busy_only_if_a_flow_with_late_hellos_has_been_verified() {
+        for (late_count, verified_delay_ns, now, expected) in [
+            (3, LATE_HELLO_NS, 0, true),
+            (2, LATE_HELLO_NS, 0, false),
+            (3, LATE_HELLO_NS - 1, 0, false),
+            (3, LATE_HELLO_NS, LATE_HELLO_MEMORY_NS, false),
+        ] {
+            let mut limiter = DialLimiter::<usize>::default();
+            limiter.record_verification(0, verified_delay_ns);
+            (0..late_count).for_each(|_| limiter.record_hello_delay(now, LATE_HELLO_NS));
+            assert_eq!(limiter.has_busy_peers(now), expected);
         }
     }
 
