@@ -13,9 +13,9 @@ fn create_new_pair() -> Pair {
     pair
 }
 
-/// Starts a call in a pair that has finished its dial-back check, and returns the request.
-fn start_isolated_call(pair: &mut Pair) -> crate::MessageId {
-    pair.run(SECOND);
+/// Starts a call after `silence_ns`, and returns the request.
+fn start_call(pair: &mut Pair, silence_ns: Nanos) -> crate::MessageId {
+    pair.run(silence_ns);
     let options = SendOptions::default();
     (pair.engines[0].call(pair.now, get_address(1).into(), b"data".into(), options)).unwrap();
     pair.run(20 * MICROSECOND);
@@ -25,8 +25,8 @@ fn start_isolated_call(pair: &mut Pair) -> crate::MessageId {
     request.id
 }
 
-fn finish_isolated_call(pair: &mut Pair) {
-    let (request, options) = (start_isolated_call(pair), SendOptions::default());
+fn finish_call(pair: &mut Pair, silence_ns: Nanos) {
+    let (request, options) = (start_call(pair, silence_ns), SendOptions::default());
     (pair.engines[1].reply(pair.now, request, b"data".into(), options)).unwrap();
 }
 
@@ -40,14 +40,14 @@ fn count_packets(pair: &mut Pair, duration_ns: Nanos) -> usize {
 }
 
 fn compute_sleep_duration(pair: &mut Pair, side: usize) -> Nanos {
-    pair.engines[side].drop_cancelled_timers(pair.now);
+    pair.engines[side].prepare_sleep(pair.now);
     pair.engines[side].get_next_deadline() - pair.now
 }
 
 #[test]
 fn finished_call_leaves_no_timer_before_the_keepalive() {
     let mut pair = create_new_pair();
-    finish_isolated_call(&mut pair);
+    finish_call(&mut pair, SECOND);
     pair.run(18 * MILLISECOND);
     for side in 0..2 {
         assert!(compute_sleep_duration(&mut pair, side) > KEEPALIVE_NS - SECOND);
@@ -57,7 +57,7 @@ fn finished_call_leaves_no_timer_before_the_keepalive() {
 #[test]
 fn open_call_keeps_its_timers() {
     let mut pair = create_new_pair();
-    start_isolated_call(&mut pair);
+    start_call(&mut pair, SECOND);
     pair.run(10 * MILLISECOND);
     for side in 0..2 {
         assert!(compute_sleep_duration(&mut pair, side) <= CALLER_KEEPALIVE_NS);
@@ -65,12 +65,16 @@ fn open_call_keeps_its_timers() {
 }
 
 #[test]
-fn isolated_reply_is_confirmed_and_acknowledged_without_a_timer() {
+fn only_the_receipt_of_an_isolated_reply_precedes_a_sleep() {
     let mut pair = create_new_pair();
-    finish_isolated_call(&mut pair);
-    assert_eq!(count_packets(&mut pair, 30 * MICROSECOND), 3);
-    assert!(matches!(pair.events[1][..], [Event::Confirmed { .. }]));
-    assert_eq!(count_packets(&mut pair, SECOND), 0);
+    for (silence_ns, expected_count) in [(SECOND, 2), (MILLISECOND, 0)] {
+        finish_call(&mut pair, silence_ns);
+        assert_eq!(count_packets(&mut pair, 30 * MICROSECOND), 1);
+        pair.engines[0].prepare_sleep(pair.now);
+        assert_eq!(count_packets(&mut pair, 30 * MICROSECOND), expected_count);
+        assert_eq!(pair.events[1].len(), expected_count / 2);
+        pair.events = Default::default();
+    }
 }
 
 #[test]
