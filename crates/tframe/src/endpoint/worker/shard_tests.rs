@@ -296,6 +296,16 @@ fn contention_opens_the_shards_before_the_end_of_its_interval() {
 }
 
 #[test]
+fn receiver_counts_as_waiting_until_its_future_is_dropped() {
+    let fixture = Fixture::new();
+    let receivers = &fixture.worker.shared.notifications.receivers;
+    let mut future = Box::pin(fixture.endpoint.recv());
+    assert!(poll_once(future.as_mut()).is_pending() && receivers.has_shard_waiters());
+    drop(future);
+    assert!(!receivers.has_shard_waiters());
+}
+
+#[test]
 fn receipt_of_a_reply_waits_for_another_completion_or_a_timeout() {
     let mut fixture = Fixture::new();
     for is_timeout in [false, true] {
