@@ -21,7 +21,7 @@ pub(super) struct ReadLimit {
 pub(super) struct CatchUp {
     /// What the last late pass and its steps have not used.
     remaining: ReadLimit,
-    /// Whether the previous pass was late.
+    /// Whether the previous pass was late by more than a step.
     was_late: bool,
 }
 
@@ -30,20 +30,22 @@ impl CatchUp {
     /// Returns its limit, and whether it is a step.
     #[inline]
     pub fn begin_pass(&mut self, late_ns: Nanos, has_queued_messages: bool) -> (ReadLimit, bool) {
-        let was_late = std::mem::replace(&mut self.was_late, late_ns > 0);
-        let mut is_step = true;
+        let was_late = std::mem::replace(&mut self.was_late, late_ns > STEP_NS);
+        let is_step = !self.was_late
+            || (late_ns < RARE_POLL_NS && !was_late && !self.is_active() && !has_queued_messages);
         if late_ns > 0 {
-            is_step =
-                late_ns < RARE_POLL_NS && !was_late && !self.is_active() && !has_queued_messages;
             self.remaining = ReadLimit {
                 duration_ns: late_ns.max(self.remaining.duration_ns),
                 batch_count: MAX_BATCH_COUNT - 1,
             };
         }
-        let mut limit = self.remaining;
-        if is_step {
-            limit.duration_ns = limit.duration_ns.min(STEP_NS);
-        }
+        let limit = ReadLimit {
+            duration_ns: self
+                .remaining
+                .duration_ns
+                .min(if is_step { STEP_NS } else { late_ns }),
+            ..self.remaining
+        };
         (limit, is_step)
     }
 
@@ -93,6 +95,14 @@ mod tests {
         assert_eq!(
             list_durations(&[500_000, 0, 0, 0], false),
             [200, 200, 100, 0]
+        );
+    }
+
+    #[test]
+    fn slight_lateness_between_two_steps_lengthens_neither() {
+        assert_eq!(
+            list_durations(&[900_000, 150_000, 150_000], false),
+            [200; 3]
         );
     }
 
