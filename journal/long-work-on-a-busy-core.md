@@ -61,3 +61,34 @@ Three alternated runs each, after the [steady state](steady-state.md).
 | Five cores, with batches of 8 as a backlog and twice the gain; two held | 55,575; 225; 193 |
 
 The last was not adopted, because it moved over 100 peers a second in the runs that held.
+
+## Shorter bursts
+
+A busy core's delay lengthens its bursts and grants from 2 µs of the link to at most 8. That lengthens its passes, and so the delay. **Wrong guess:** that this feedback sets the p99 with TLS and on six cores.
+
+The [rig's simulation](../docs/simulator.md#cpu-costs) supported it. One run each, as short p99 in µs; slowdown p99:
+
+| Bursts and grants | TLS, costs times 2.3 | Six cores | Eight cores |
+|---|---|---|---|
+| As kept | 152; 102 | 82; 27 | 48; 16 |
+| Always 2 µs | 82; 428 | 49; 50 | 39; 21 |
+| 2 µs, and 2 more for each 50 ms of a backlog of long messages | 87; 206 | | |
+| Rising by at most 2 µs in 200 ms, and falling with the delay at once | 99; 178 | 53; 62 | |
+| A twelfth of the delay instead of half | 108; 287 | | |
+| As kept, with 6 KB sent and about 18 KB granted during a device's backlog | 132; 71 | | |
+| No long messages at all | 30 | | |
+
+The rig did not. Three alternated rounds of 3 s, with an idle p99 of 37 to 75:
+
+| | Held | Short p99 | Slowdown p99 |
+|---|---|---|---|
+| TLS, as kept | 2 | 147, 190, 293 | 105, 354, 1,769 |
+| TLS, the third row above | 1 | Infinite, 136, 112,198 | Infinite, 322, 9,175 |
+| TLS, the third and the sixth | 1 | 541, 187, 205 | Infinite, 1,270, 569 |
+| TLS, the sixth | 1 | 220, 184, 208 | Infinite, 324, 3,752 |
+| Six cores, as kept | 2 | 157, 106, 5,833 | 83, 56, 1,409 |
+| Six cores, the third | 2 | 148, 130, 138 | 4,555, 477, 408 |
+| Eight cores, as kept | 3 | 87, 83, 88 | 38, 37, 39 |
+| Eight cores, the third | 3 | 84, 83, 77 | 75, 91, 78 |
+
+Small grants add 2 to 4% to the packets, and the simulator does not charge the grant scheduler's work. A host without idle time then falls behind with its long messages. With idle time, the p99 gains 4 µs for twice the slowdown. None was kept.

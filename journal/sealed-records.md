@@ -240,6 +240,49 @@ On the rig, the first core was idle for 0 to 14% of the time in plaintext, and n
 code has 23 more instructions per message, which is 0.6% of a call. The simulator's own code has another 33, although its source is the same. `count_instructions.py caller` gave
 4,019 and 3,999 with the tests, and 4,033 and 4,005 without.
 
+## The rig at twice the idle p99
+
+The gate is that the rig holds with `--tls` on eight cores, at twice the idle p99. **It is missed, and AES-GCM is nearly all of the gap.**
+
+One binary had a switch for the cipher. "None" copies the bytes and appends a fixed tag, and keeps the handshakes, the nonces, the buffers and the paths of a sealed flow.
+Wall-clock on a 32-vCPU Zen 3 guest, in three alternated rounds. Each run of the rig lasted 3 s.
+
+| Cipher | Held | Short p50, µs | Short p99 | Idle p99 | `rate --device dpdk`: million calls/s | Calls/s of 4 MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Plaintext | 3 | 19, 21, 17 | 79, 84, 70 | 43, 45, 34 | 1.14, 1.29, 1.28 | 494, 392, 511 |
+| None | 3 | 22, 20, 22 | 89, 83, 90 | 46, 47, 40 | 1.05, 1.26, 0.84 | 421, 392, 371 |
+| AEGIS-128L, after a copy | 3 | 28, 21, 21 | 125, 92, 96 | 52, 45, 44 | 1.02, 1.00, 0.98 | 287, 301, 284 |
+| ipsec-mb 1.3 below 1,100 bytes, and ring above | 2 | 79, 28, 27 | 606, 153, 152 | 52, 43, 44 | 0.67, 0.72, 0.58 | |
+| ring | 3 | 40, 54, 29 | 232, 264, 164 | 46, 49, 40 | 0.63, 0.75, 0.68 | 241, 245, 291; 225, 245, 242 |
+| **ring, with segments of whole blocks** | 1 | 45, 51, 34 | 247, 293, 196 | 57, 54, 55 | | 254, 241, 290; 277, 260, 245 |
+
+Everything around the cipher adds about 10 µs to the p99, and the cipher 80 to 175. Its [1.45 cores](#towards-the-ciphers-limit) leave the host no idle time, so an engine's
+receive ring fills: it holds a message near the p99 for 81 to 186 µs, against about 20 in plaintext. Other runs of ring on such machines had 147 to 293 µs, and two of nine did not hold.
+
+| Option | Its gain alone | Kept |
+| --- | --- | --- |
+| Segments of whole blocks: 1,424 bytes and the MAC instead of 1,432 | On Zen 5, sealing takes 218 ns instead of 251 with ring, and 164 instead of 178 with AWS-LC. On Zen 3 the rate of 4 MiB messages is 0.98 to 1.23 times as high, with a median of 1.03. There are 0.56% more segments | Yes |
+| Prefetch the message two segments ahead of the sealer, also beyond the burst | On a shared Zen 5, copies fall from 13 to 16% of the core to 7 to 8% with ring. In six pairs the rate of 4 MiB messages is 0.95 to 1.40 times as high with ring and 0.66 to 1.29 with AWS-LC, with medians of 1.06 and 1.08. Not measured on Zen 3, where an earlier prefetch of the next segment gained nothing | Yes |
+| Pad records to whole blocks | `rate` on Zen 3: 0.93 to 1.02 in six pairs. The cipher saves up to 38 ns at each end, but the receiver must skip the padding | No |
+| No associated data | About 8 ns of a unit with either library on Zen 5 | No |
+| Prefetch the keys at submission | The profile moves as much time to the submission as the sealing loses | No |
+| [Shorter bursts on a busy core](long-work-on-a-busy-core.md#shorter-bursts) | Halves the simulated p99, and gains nothing on the rig | No |
+| ipsec-mb | Half of AWS-LC's time with AVX-512, and no gain in `rate` on Zen 3. Intel no longer supports Debian 12's version 1.3, each of whose calls also writes a global variable | No |
+| AEGIS-128L | The table above: within 2 to 21 µs of the gate | No. It would be a new cipher suite, and would help only as the default, in place of a NIST one |
+
+The rig should gain under 1% of its CPU time from either kept change, which its runs cannot resolve. Its three runs with whole blocks were all worse than those without, though within the range of other runs, and no cause is known.
+Four seeds of its simulation, which charges the further segments and not the gain, have 125 to 152 µs against 125 to 137.
+
+Nanoseconds to seal on a shared Zen 5, with 200 keys and random lengths in each range. 1,600 keys add at most 6 ns.
+
+| Bytes | AWS-LC | ring | ipsec-mb 1.3, AVX-512 | The same, AVX2 | graviola 0.4 | `aes-gcm` 0.11 | AEGIS-128L |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 to 40 | 94 | 112 | 45 | 45 | 124 | 185 | 53 |
+| 220 to 1,020 | 155 | 169 | 76 | 159 | 236 | 370 | 93 |
+| 1,432 | 184 | 251 | 101 | 293 | 284 | 605 | 137 |
+
+So the rig's 4 million records and 1.6 million segments a second need 0.9 cores of Zen 5 with AWS-LC, and would need 0.5 with the fastest AES-GCM.
+
 ## Checks
 
 - 12,500 sealed fault schedules audited 44 million nonces without a reuse (simulated). One seed broke a promise, and
