@@ -66,7 +66,7 @@ The last was not adopted, because it moved over 100 peers a second in the runs t
 
 A busy core's delay lengthens its bursts and grants from 2 µs of the link to at most 8. That lengthens its passes, and so the delay. **Wrong guess:** that this feedback sets the p99 with TLS and on six cores.
 
-The [rig's simulation](../docs/simulator.md#cpu-costs) supported it. One run each, as short p99 in µs; slowdown p99:
+The [rig's simulation](../docs/simulator.md#cpu-costs) supported it. One run each of 350 to 600 ms, as short p99 in µs; slowdown p99:
 
 | Bursts and grants | TLS, costs times 2.3 | Six cores | Eight cores |
 |---|---|---|---|

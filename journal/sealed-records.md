@@ -256,8 +256,8 @@ Wall-clock on a 32-vCPU Zen 3 guest, in three alternated rounds. Each run of the
 | ring | 3 | 40, 54, 29 | 232, 264, 164 | 46, 49, 40 | 0.63, 0.75, 0.68 | 241, 245, 291; 225, 245, 242 |
 | **ring, with segments of whole blocks** | 1 | 45, 51, 34 | 247, 293, 196 | 57, 54, 55 | | 254, 241, 290; 277, 260, 245 |
 
-Everything around the cipher adds about 10 µs to the p99, and the cipher 80 to 175. Its [1.45 cores](#towards-the-ciphers-limit) leave the host no idle time, so an engine's
-receive ring fills: it holds a message near the p99 for 81 to 186 µs, against about 20 in plaintext. Other runs of ring on such machines had 147 to 293 µs, and two of nine did not hold.
+Everything around the cipher adds about 10 µs to the p99, and the cipher 74 to 181. Its [1.45 cores](#towards-the-ciphers-limit) leave the host no idle time, so an engine's
+receive ring fills: it holds a message near the p99 for 81 to 186 µs, against about 20 in plaintext. Six other runs of ring on such machines had 147 to 293 µs, and two of them did not hold.
 
 | Option | Its gain alone | Kept |
 | --- | --- | --- |
@@ -268,7 +268,7 @@ receive ring fills: it holds a message near the p99 for 81 to 186 µs, against a
 | Prefetch the keys at submission | The profile moves as much time to the submission as the sealing loses | No |
 | [Shorter bursts on a busy core](long-work-on-a-busy-core.md#shorter-bursts) | Halves the simulated p99, and gains nothing on the rig | No |
 | ipsec-mb | Half of AWS-LC's time with AVX-512, and no gain in `rate` on Zen 3. Intel no longer supports Debian 12's version 1.3, each of whose calls also writes a global variable | No |
-| AEGIS-128L | The table above: within 2 to 21 µs of the gate | No. It would be a new cipher suite, and would help only as the default, in place of a NIST one |
+| AEGIS-128L | The table above: 2 to 31 µs above the gate | No. It would be a new cipher suite, and would help only as the default, in place of a NIST one |
 
 The rig should gain under 1% of its CPU time from either kept change, which its runs cannot resolve. Its three runs with whole blocks were all worse than those without, though within the range of other runs, and no cause is known.
 Four seeds of its simulation, which charges the further segments and not the gain, have 125 to 152 µs against 125 to 137.
