@@ -2,7 +2,7 @@
 
 The target is the rig's full rate through `--interface tokio --cores 10`: six engines and four workers at 25 Gb/s, with a
 p99 of 150 µs. **It is missed.** The host saturates near 16 Gb/s, which is 640,000 calls and as many
-requests per second ([third round](#third-round)). All rig figures are wall-clock, for 1.2 to 3 s, on 32-core Zen 3 virtual machines.
+requests per second ([third round](#third-round)). On 16 cores it holds 20 Gb/s ([fourth round](#fourth-round)). All rig figures are wall-clock, for 1.2 to 3 s, on 32-core Zen 3 virtual machines.
 
 ## The problem
 
@@ -180,3 +180,42 @@ TCP takes 2,400, so the target is 3,000, and a free handle would reach 0.65.
 
 About half of the handle's samples follow a copy of a structure that was just written, which stalls store forwarding. We built each command where it is applied, and moved a request's reference to its channel into its pooled registration.
 Relative to the checksum's samples, the handle went from 3.9 to 4.4 in the client and from 6.4 to 5.9 in the server. Both changes were dropped: the stalls are about 25 of 7 ns each, mostly in the layouts of `Option` and `Target`.
+
+## Fourth round
+
+The gate is now 25 Gb/s on 16 cores, eight engines and eight workers, with a p99 of 150 µs. **It is missed.** The host holds 20 Gb/s in two runs of three, with a p99 of 490 µs.
+
+Six CPUs cannot run the rig at that load per core, because its peers saturate first. So the small figures are from a throwaway program: one engine, four workers with the rig's generator, and one `Poller` as their peer on a
+`MemoryNetwork`. It ran on a busy Zen 5 machine, three alternated times for 1 s. A pair is a call and a request.
+
+| Problem | Change | Without | With |
+|---|---|---|---|
+| A worker parked between two messages. Its completions waited for the engine's timeout and a futex | A task polls the worker's shards, and spins like an engine | At 250,000 pairs/s: p50 32, 35, 44 µs; p99 171, 206, 231; 40,000 to 53,000 sleeps/s | 12, 13, 14; 90, 110, 119; 200 to 4,800 |
+| Several receivers never empty the window, so it only followed their rate, and that followed the window down | It grows while a receiver waits and the engine has a backlog | Closed loop, thousand calls and requests: 971 and 465; 779 and 223; 864 and 140 | 463, 557 and 531 of each |
+| 90 messages overflowed a shard's queue. Each further record took an allocation, and the engine moved it | 256 KiB instead of 64 | Closed loop, thousand pairs: 309, 354, 383 | 665, 662, 688 |
+| An engine took over from a worker that was only busy | 100 µs instead of 16 beside a polling task | No difference in that program. The rig at 25 Gb/s: 0.51, 0.35, 0.60 | 0.55, 0.54, 0.64, under `perf` |
+| The receipts of replies were a third of the publications | They wait for the shard's next completion | The rig at 25 Gb/s: 0.61, 0.44, 0.71 | The same three runs, so no gain is shown |
+| A receiver visited 16 channels three times per message | A mask of shards with messages, and a count of announcements | The rig's `pop_message`: 716 ns per pair at 18 Gb/s | 394 ns at 25 Gb/s, in another run |
+| The shards opened only at the end of a 4 ms interval, and not if the lock was taken then | They open at the 64th switch | First 20 ms at 400,000 pairs/s: p50 45, 30, 31 ms | 44, 38, 26: no gain is shown |
+| Engine 0 starts with every destination, and reported one owner in 13 | It reports each while they are wrong | Two engines: 918, 869, 1,181 hand-offs | 777, 1,230, 907: no gain is shown |
+| The rig's verifying task requeued itself, so tokio resumed the generator only after 61 parts | It yields after four. This changes the benchmark | Lateness p99 of 573 to 758 µs at 18 Gb/s | 489 µs at 20 Gb/s, in the one run that printed it |
+
+The second round had removed a polling task. Tokio runs the task that yielded first from a slot that cannot be stolen, and the old generator always had that slot. The present one requeues itself while it has work, so the
+polling task keeps it. That is from tokio 1.55's source.
+
+| The rig on 16 Zen 3 cores | Utilization at 25 Gb/s | At a lower rate |
+|---|---|---|
+| 40dbeae6, 5 s | 0.28, 0.23, 0.36 | |
+| With the polling task, a first form of the window's growth, the takeover, the opening and the owners, and the driver's steps; 2 s | 0.76, 0.74, 0.72 | 18 Gb/s: none refused, p50 55 to 60 µs, p99 449 to 545 |
+| b2594894, with all changes; 1.5 s, under `perf`, in a later session | 0.55, 0.54, 0.64 | 20 Gb/s, without `perf`: p50 57, 62, 76 µs; p99 489, 485, 14,877; the last refused 2,127 |
+
+The last row is worse than the one before it. The runs are shorter and profiled, but a regression among the later changes is not excluded, and the small rig is too noisy to tell.
+
+| Not kept | Result |
+|---|---|
+| At most 64 to 512 commands per pass, or a window that grows only to 128 | No more pairs per second in an overload, and calls displaced requests |
+| An engine keeps its shard for requests until that is six behind | 0.64, 0.66 and 0.63 at 25 Gb/s, the steadiest variant, but without an unprofiled control. Requests would wait behind a slow handler |
+
+**What stands in the way.** The load's start makes a backlog of 25 to 170 ms, and at 25 Gb/s nothing is left to work it off. A worker has 8 µs per pair. At 18 Gb/s the handle took about 4.3 of them: reading completions 1.6, dequeuing 1.0, submitting 0.9 and
+copies 0.7, nearly all in cache misses. Tokio, the allocator and the generator took about as much. In the overload the engines are saturated too, with 1.3 µs in applying commands, 1.3 in copies and 0.9 in the kernel. At 20 Gb/s the p99 equals
+the generator's lateness, so it is the wait in the workers' queues.

@@ -75,3 +75,41 @@ It refused fewer sends in both undisturbed pairs, and had the only run that held
 
 **What stands in the way.** A hand-off still waits for three transfers of 200 ns in sequence: the writer's position, the reader's load of it, and the slots. A call has 1.75 hand-offs, and most batches hold one.
 Each also waits for the end of one engine's pass and for the next pass of another, and a saturated engine delays the replies of its own calls to every peer.
+
+## A limit for each run
+
+After a stall, one pass ran every hand-off that the other engines had queued, up to 110,000. It first copied the locked batch behind the rings' hand-offs. A run now ends after 256, though never between a send and its
+cancellation, and a large batch waits uncopied. A late pass repeats the run as it repeats its timers, so a rarely polled `Poller` still gets everything.
+
+With three cores at 5 Gb/s and `--submit any --stall-ms 30`, the longest pass exceeded the stall by 17, 11 and 23 ms before, and by 10, 8 and 13 ms with this change alone (alternated, on a shared Zen 5 machine).
+The rest was the driver's late pass. Reading a stream still runs all hand-offs first, because its state may be among them.
+
+## What a hand-off costs
+
+| Measurement | Result |
+|---|---|
+| `tframe rate --device dpdk --cores 2 --peers 256`, patched to submit every call on the other engine (Zen 5) | 1.45 and 2.05 million calls/s fell to 1.01 and 1.27: 0.6 µs for a call's two hand-offs, in large batches |
+| The rig's profile with eight Zen 3 cores at 18 Gb/s, in ns for a call and a request | Taking 333, running 328, filling the rings 215, flushing 97, enqueuing 112; all copies 1,016. The budget at 25 Gb/s is 8,000 |
+
+The cost is the transfer of about 14 cache lines each way, and two or three dependent misses for each pass. Three options were estimated and not built:
+
+| Option | Estimated gain of a core's time |
+|---|---|
+| Prefetch the rings' slots before the pass's packets, and run them afterwards | 3%, and each hand-off waits half a pass longer |
+| Pack the bytes without slots, and save two copies | 3%. It needs `unsafe` in the protocol core |
+| A flow on every engine for the busiest peers | 7%. The 32 extra subflows cover four peers, which get 29% of the calls |
+
+## At full size
+
+Eight Zen 3 cores, 799 peers and 25 Gb/s, for 4 or 5 s. The gate is twice the idle p99, which counts as at most 47 µs.
+
+| Code | Held | Short p99, µs | Longest pass without a suspension, ms |
+|---|---|---|---|
+| 40dbeae6 | 1 of 3 | Infinite; 1,540; infinite | 433, 25, 34 (with any suspensions) |
+| With the limit, and the driver's steps and coalescing | 3 of 3 | 137, 276, 182 | Up to 2.6, 9.4, 6.1 |
+| b2594894 | 3 of 3 | 129, 196, 153 | Up to 7.2, 7.2, 2.8 |
+
+**The p99 misses the gate.** `--submit owner` has 70 to 84 µs on eight cores and 90 to 128 on six, and the hand-offs cost about as much as those two cores. At 18 Gb/s `any` had 96 to 106 µs.
+
+The load's start makes the first backlog. In runs of 0.6 s, the first interval had a p99 of 15 to 28 ms against 0.9 to 1.4 with `owner`. It had 220 to 328 sleeps against 46 to 210, 6,300 to 8,000 page faults against 1,000 to 1,400, and 9 to 17
+moves of peers against 70 to 149. Two guesses are untested: every engine fills its caches of addresses and owners under the directory's lock, 12,800 lookups in all; and the balancer moves few peers while every engine is busy.
