@@ -1,5 +1,81 @@
-# Stalls
+# What a stall costs, and estimates that outlast it
+
+**Problem.** On a machine with steal time, four runs of `tframe demo` had a short p99 of 1.7, 2.4, 124 and 152 ms, against tuned TCP's 7.5, 4.3, 110 and 5.5. The aim was half of tuned TCP's p99 and no
+refusal, while stalls of 2 to 20 ms take 5% of every core. `benchmarks/inject_stalls.py` causes such stalls. Wall-clock figures are from five CPUs of a shared Zen 5 guest.
+
+## The limit
+
+A short message of the demo passes its sender's thread, the emulator's and its receiver's. So 14% of them meet a stall, and the slowest 1% are those that meet the start of a long one. No transport can
+avoid that. A model of only the stalls and the link's drain of the missed messages, with 200 s of random stalls, gives:
+
+| Threads on the path | p99 without the drain, ms | With it |
+|---|---|---|
+| Two: real hosts | 13.9 | 14.9 |
+| Three: the demo on five CPUs | 15.3 | 16.1 |
+| Five: the demo with an emulator thread for each step | 17.5 | 18.5 |
+
+The demo's own measure of the machine's noise, which has no protocol and lasts only 0.5 s, was 11 to 16 ms.
+
+| The demo's traffic at 0.2 Gb/s, seeds 1 to 3 of the stalls | p50, µs | p99, ms | Undelivered |
+|---|---|---|---|
+| Framed, 40dbeae6 | 408, 446, 446 | 15.8, 16.8, 17.4 | 0 |
+| Framed, 8f23f655 | 494, 500, 492 | 17.3, 17.2, 18.0 | 0 |
+| Tuned TCP | 1,016, 1,188, 1,311 | 15.5, 16.7, 18.1 | 0 |
+
+**Both transports are within 13% of the limit, so neither can have half of the other's p99.** The first guess, that the link's estimate caused the long tails, was wrong for these stalls: the estimate was below the
+stated rate in 7% of the samples with them and in 10% without, at 0.5 Gb/s. The higher median of 8f23f655 remains without the estimate's change (494, 469 and 522 against 494, 473 and 737), and is not traced.
+
+The last of those runs had a p99 of 81 ms, from one episode in which the load's own timer was 86 ms late and the emulator 64 ms. Something outside the run had taken the CPUs. The runs of 124 and 152 ms may have been the same,
+but were not reproduced. At 1 Gb/s one emulator thread is saturated, and both transports have over 100 ms without any stall.
 
 ## The link's estimate
 
-[It stayed low](bugs/link-rate-stays-low.md) between hosts that pause.
+[It stayed low](bugs/link-rate-stays-low.md) after a link had been slow. Two setups showed different causes:
+
+- **Real processes:** 50 calls a second of 4 MB, on a veth that has 200 Mb/s for 2 s, with stalls of 0.2 to 4 ms that take 30%. The trace showed the estimate creeping up by 2 to 4% a probe. The sender's
+  pacing and the receiver's grants each hid the faster link from the other's probe, and a pause in either of its two samples spoiled it.
+- **Virtual time:** processes that wake up to 3 ms late. A sample then has about four round trips, and a third of the samples look queued. That also made false estimates on a link that was never slow.
+
+| Rule | Virtual time: bad seeds of 24, after no limit; 200; 50 Mb/s | Real processes: recovered within 1 s |
+|---|---|---|
+| None | 4; 24; 23 | 0 of 1 |
+| A. Only five consecutive samples at the estimate renew it | 1; 1; 4 | Not run |
+| B. A queued sample continues until it is 12 times its longest gap | 0; 13; 1 | Not run |
+| A and B | 0; 0; 0 | Not run |
+| B, and C: a sample with such a gap does not renew the estimate by reaching it | 0; 7; 0 | 0 of 1 |
+| B and C at 16 times | 0; 0; 0 | 1 of 1 |
+| D. A probe lasts until a queue stands or the demand ends | Not run alone | 0 of 1 |
+| B, C and D | Not run | 2 of 3 |
+| **The same, and E: a sample's rate outside its gap starts and continues a probe** | 0; 0; 0 | 3 of 3, and 7 of 7 with variants of D |
+
+A was dropped, because steady traffic on a slow link has few such runs, and its estimate expired: at 100 Mb/s without a stated rate, `key-value` had a short p99 of 4.3 ms instead of 2.3, and `query` 2.6 instead of 1.9.
+
+The cost is in simulated runs on eight hosts without a stated rate, as short p99:
+
+| | 25 Gb/s, µs | `key-value` at 100 Mb/s, ms | Its undelivered messages |
+|---|---|---|---|
+| None of B to E | 25.2, 26.8, 26.4 | 3.4, 4.5, 3.2, 2.8 | 264, 317, 442, 296 |
+| An earlier version, in which gaps of any length count | 29.8, 30.2 | | |
+| **Gaps count from 100 µs** | 25.1, 26.6, 26.1 | 2.4, 2.3, 4.8, 2.7 | 462, 176, 543, 300 |
+
+A probe that doubled its rate from its fourth sample recovered as fast, and had 3.6 ms in a run in which the twelfth gave 2.4.
+
+**What remains.** Between processes that wake up to 6 ms late and have no arrival times, 400 Mb/s are not reached with any estimate: 137 of 200 messages. The windows are the likely limit.
+
+## The backlog's order
+
+[Low samples of the service rate starved a closed loop](bugs/low-service-samples-starve-backlog.md). The fix had been rejected once, because `fallback-load-150` then used 0.8997 of its links against a bound of 0.9.
+Over ten seeds, that figure had no margin without the fix either. In fallback, the window of one busy sender held the link's whole budget.
+
+| Simulated | Seeds | Utilization, mean | Short p99, mean, ms |
+|---|---|---|---|
+| 40dbeae6 | 10 | 0.901; three are below 0.9 | |
+| The backlog's fix | 10; 5 | 0.906; 0.907 | 2.8 |
+| And twice a stream's slack | 5 | 0.887 | 3.3 |
+| And grants paced 10% faster | 5 | 0.915 | 2.9 |
+| And half the slack | 5 | 0.927 | 2.2 |
+| **And the slack divided among up to three waiting peers** | 10 | 0.927; the least is 0.904 | 2.1 |
+
+The division leaves a single stream its window. `tframe rate --fallback` with 8 peers and 4 MiB had 6.2 and 8.6 Gb/s per core, against 5.8 and 5.7 before.
+
+False overloads had served recent messages first. Without them, the median slowdown of `key-value` at 100 Mb/s is about 18 instead of 14.7.
