@@ -35,8 +35,7 @@ const NOISE_FACTOR: f64 = 1.1;
 const CONFIRMED_FRACTION: f64 = 0.97;
 /// Pacing stays below a measured estimate, because any excess would accumulate in a queue.
 const PACING_GAIN: f64 = 0.96;
-/// Pacing hides a higher capacity, so a probe exceeds the estimate for at least this many samples. It lasts until
-/// a queue stands or the demand ends, because the peer's pacing hides that capacity too, until its own probe.
+/// Pacing hides a higher capacity, so a probe exceeds the estimate for at least this many samples.
 const MIN_PROBE_SAMPLES: u32 = 2;
 /// Most probes build a queue, so they barely exceed the noise.
 const PROBE_GAIN: f64 = 1.12;
@@ -45,10 +44,20 @@ const HIGH_PROBE_GAIN: f64 = 2.0;
 const LONG_PROBE_SAMPLES: u32 = 12;
 /// The number of paced samples between probes doubles this many times.
 const MAX_PROBE_BACKOFF: u32 = 5;
-/// A gap in the traffic is long above one part in this many of its sample, which is about `PLATEAU_TOLERANCE`.
-const LONG_GAP_DIVISOR: u64 = 16;
-/// Shorter gaps come from batches of packets, and not from a pause of a host.
-const MIN_LONG_GAP_NS: Nanos = 100 * MICROSECOND;
+/// The peer's pacing hides a higher capacity too, until its own probe. So one in this many probes of a downlink lasts
+/// until a queue stands or the demand ends. It is rare because it usually ends in a queue.
+const LONG_PROBE_INTERVAL: u32 = 8;
+/// Any probe does so within this many samples of a pause, which spoils a short probe.
+const RECENT_PAUSE_SAMPLES: u32 = 8;
+/// A sample with a pause has had enough demand for a probe from this fraction of the estimate.
+const PAUSED_DEMAND_FRACTION: f64 = 0.4;
+/// A gap in the traffic is a pause above one part in this many of its sample, which is about `PLATEAU_TOLERANCE`.
+const PAUSE_DIVISOR: u64 = 16;
+/// It must also exceed the gaps between batches of packets: this time, and that of these bytes. Before a measurement,
+/// a packet can have 64 KiB.
+const MIN_PAUSE_GAP_NS: Nanos = 100 * MICROSECOND;
+const MIN_PAUSE_BYTES: f64 = 24_000.0;
+const MIN_UNMEASURED_PAUSE_BYTES: f64 = 80_000.0;
 
 /// The remote hosts of some long data: none, the hash of the only one, or several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes)]
@@ -81,23 +90,8 @@ pub struct RateSample {
     pub has_standing_queue: bool,
     /// The longest time without traffic.
     pub max_gap_ns: Nanos,
+    pub is_downlink: bool,
     pub hosts: RemoteHosts,
-}
-
-impl RateSample {
-    /// Returns whether `rate` depends on where the interval began and ended.
-    pub fn has_long_gap(&self) -> bool {
-        self.max_gap_ns > MIN_LONG_GAP_NS.max(self.duration_ns / LONG_GAP_DIVISOR)
-    }
-
-    /// Returns the rate outside a long gap, which counts as at most half of the interval.
-    fn compute_active_rate(&self) -> f64 {
-        if !self.has_long_gap() {
-            return self.rate;
-        }
-        let gap_ns = self.max_gap_ns.min(self.duration_ns / 2);
-        self.rate * self.duration_ns as f64 / (self.duration_ns - gap_ns) as f64
-    }
 }
 
 /// What is known about one direction of a link.
@@ -150,19 +144,23 @@ impl Plateau {
 pub struct CapacityEstimator {
     /// 0 unless a standing queue has shown that the link is slower than stated.
     measured_rate: f64,
+    /// `measured_rate` before probes changed it.
+    plateau_rate: f64,
     peak_rate: f64,
     previous_rate: f64,
-    previous_active_rate: f64,
     plateau: Plateau,
     /// The hosts behind the standing queues. The rate of a single one may be that of its own link.
     hosts: RemoteHosts,
     /// Those with which `measured_rate` was measured.
     measured_hosts: RemoteHosts,
-    /// The time since a sample last met a standing queue, or reached the estimate without a long gap.
+    /// The time since a sample last met a standing queue, or reached the estimate without a pause.
     age_ns: Nanos,
-    /// Samples that reached the estimate outside their long gaps, since the start of the last probe.
-    paced_count: u64,
-    probe_backoff: u32,
+    /// Samples with enough demand since the start of the last probe.
+    paced_count: u32,
+    /// The remaining ones of `RECENT_PAUSE_SAMPLES`.
+    recent_pause_count: u32,
+    /// Since the last large change of `measured_rate`.
+    probe_count: u32,
     /// Of the sample that is being taken, from 1; 0 without a probe.
     probe_sample_number: u32,
 }
@@ -170,7 +168,7 @@ pub struct CapacityEstimator {
 impl CapacityEstimator {
     pub fn get_rates(&self, stated_rate: f64) -> Rates {
         let is_measured = self.measured_rate > 0.0;
-        let gain = match (self.probe_sample_number, self.probe_backoff) {
+        let gain = match (self.probe_sample_number, self.probe_count) {
             (0, _) => PACING_GAIN,
             (..=MIN_PROBE_SAMPLES, 0) | (LONG_PROBE_SAMPLES.., _) => HIGH_PROBE_GAIN,
             _ => PROBE_GAIN,
@@ -201,9 +199,29 @@ impl CapacityEstimator {
         }
     }
 
+    /// Returns whether a host may have paused in `sample`, whose rate then says little about the link.
+    pub fn has_pause(&self, sample: &RateSample) -> bool {
+        let min_bytes = match self.measured_rate > 0.0 {
+            true => MIN_PAUSE_BYTES,
+            false => MIN_UNMEASURED_PAUSE_BYTES,
+        };
+        sample.max_gap_ns > MIN_PAUSE_GAP_NS.max(sample.duration_ns / PAUSE_DIVISOR)
+            && sample.max_gap_ns as f64 * sample.rate > min_bytes
+    }
+
     pub fn add_sample(&mut self, sample: RateSample, stated_rate: f64) {
-        let active_rate = sample.compute_active_rate().min(stated_rate);
-        let previous_active_rate = std::mem::replace(&mut self.previous_active_rate, active_rate);
+        let has_pause = self.has_pause(&sample);
+        self.recent_pause_count = match has_pause {
+            true => RECENT_PAUSE_SAMPLES,
+            false => self.recent_pause_count.saturating_sub(1),
+        };
+        let has_demand = sample.rate
+            > self.measured_rate
+                * if has_pause {
+                    PAUSED_DEMAND_FRACTION
+                } else {
+                    REACHED_FRACTION
+                };
         // One sample can be too high: a token bucket was full, or a host was catching up.
         let previous_rate = std::mem::replace(&mut self.previous_rate, sample.rate);
         let rate = sample.rate.min(previous_rate).min(stated_rate);
@@ -224,7 +242,7 @@ impl CapacityEstimator {
             (self.hosts, self.age_ns) = (hosts, 0);
         }
         if self.measured_rate > 0.0 {
-            self.refine_measurement(sample, active_rate);
+            self.refine_measurement(sample, has_demand);
             if hosts != self.hosts || self.measured_rate > CONFIRMED_FRACTION * stated_rate {
                 self.measured_rate = 0.0;
             }
@@ -234,16 +252,19 @@ impl CapacityEstimator {
         } else {
             stated_rate
         };
-        if active_rate.min(previous_active_rate) > REACHED_FRACTION * limit {
-            self.paced_count += 1;
-            if self.probe_sample_number == 0 && self.paced_count >= 1 << self.probe_backoff {
+        let is_reached = rate > REACHED_FRACTION * limit;
+        if is_reached || (has_pause && has_demand && self.measured_rate > 0.0) {
+            self.paced_count = self.paced_count.saturating_add(1);
+            if self.probe_sample_number == 0
+                && self.paced_count >= 1 << self.probe_count.min(MAX_PROBE_BACKOFF)
+            {
                 (self.paced_count, self.probe_sample_number) = (0, 1);
             }
         }
-        if rate > REACHED_FRACTION * limit {
+        if is_reached {
             self.plateau = Plateau::default();
             // Between hosts that wake up late, some samples reach any estimate by chance.
-            if !sample.has_long_gap() {
+            if !has_pause {
                 self.age_ns = 0;
             }
             return;
@@ -263,7 +284,8 @@ impl CapacityEstimator {
                 self.hosts
             };
             self.measured_rate = std::mem::take(&mut self.plateau).rate;
-            (self.probe_backoff, self.age_ns) = (0, 0);
+            self.plateau_rate = self.measured_rate;
+            (self.probe_count, self.age_ns) = (0, 0);
         }
     }
 
@@ -278,17 +300,26 @@ impl CapacityEstimator {
         is_foreign
     }
 
-    fn refine_measurement(&mut self, sample: RateSample, active_rate: f64) {
+    /// `has_demand` states whether `sample` has reached the estimate, or would have without its pauses.
+    fn refine_measurement(&mut self, sample: RateSample, has_demand: bool) {
+        let is_long_probe = self.recent_pause_count > 0
+            || (sample.is_downlink && self.probe_count.is_multiple_of(LONG_PROBE_INTERVAL));
         let ends_probe = self.probe_sample_number >= MIN_PROBE_SAMPLES
-            && (sample.has_standing_queue || active_rate <= REACHED_FRACTION * self.measured_rate);
+            && (!is_long_probe || !has_demand || sample.has_standing_queue);
         self.probe_sample_number = match self.probe_sample_number {
             number if number > 0 && !ends_probe => number.saturating_add(1),
             _ => 0,
         };
-        self.probe_backoff = (self.probe_backoff + u32::from(ends_probe)).min(MAX_PROBE_BACKOFF);
+        self.probe_count = self.probe_count.wrapping_add(u32::from(ends_probe));
         let ratio = sample.rate / self.measured_rate;
-        if ratio > NOISE_FACTOR {
-            (self.measured_rate, self.probe_backoff) = (sample.rate, 0);
+        let is_plateau_repeated = sample.has_standing_queue
+            && (1.0 / PLATEAU_TOLERANCE..PLATEAU_TOLERANCE)
+                .contains(&(sample.rate / self.plateau_rate));
+        if is_plateau_repeated && self.measured_rate > self.plateau_rate.max(sample.rate) {
+            // A probe has raised the estimate by emptying a token bucket.
+            self.measured_rate = self.plateau_rate.max(sample.rate);
+        } else if ratio > NOISE_FACTOR {
+            (self.measured_rate, self.probe_count) = (sample.rate, 0);
         } else if ratio > 1.0
             || (ends_probe && sample.has_standing_queue && ratio * NOISE_FACTOR > 1.0)
         {
@@ -317,6 +348,7 @@ mod tests {
                 rate: pacing_rate.min(true_rate),
                 has_standing_queue: pacing_rate > true_rate,
                 max_gap_ns: 0,
+                is_downlink: false,
             };
             estimator.add_sample(sample, stated_rate);
             pacing_rate
@@ -351,6 +383,7 @@ mod tests {
                     duration_ns: SECOND / 1000,
                     has_standing_queue: true,
                     max_gap_ns: 0,
+                    is_downlink: false,
                     hosts: RemoteHosts::SEVERAL,
                 };
                 estimator.add_sample(sample, f64::INFINITY);
@@ -369,6 +402,7 @@ mod tests {
                     rate: 0.1,
                     has_standing_queue: false,
                     max_gap_ns: 0,
+                    is_downlink: false,
                 },
                 3.0,
             );
@@ -391,6 +425,7 @@ mod tests {
                     rate,
                     has_standing_queue: true,
                     max_gap_ns: 0,
+                    is_downlink: false,
                 },
                 3.0,
             );
@@ -408,33 +443,64 @@ mod tests {
         assert!(!estimator.get_rates(3.0).is_measured);
     }
 
-    #[test]
-    fn two_estimates_in_series_find_a_faster_link_despite_pauses() {
-        for offset in 0..34 {
-            let mut estimators = [100, 100 + offset].map(|sample_count| {
-                let mut estimator = CapacityEstimator::default();
-                saturate_link(&mut estimator, 3.0, 0.1, sample_count);
-                estimator
-            });
-            for index in 0..150 {
-                let [send_rate, grant_rate] =
-                    estimators.map(|estimator| estimator.get_rates(3.0).pacing_rate);
-                let pause_percent = [0, 30, 20][index % 3];
+    /// Returns the lesser of a sender's and a receiver's estimate, `sample_count` samples after their link of
+    /// rate 0.1 has become fast. The samples lose `pause_percents` of their time, in rotation.
+    fn recover_in_series(probe_offset: usize, pause_percents: &[u64], sample_count: usize) -> f64 {
+        let mut estimators = [100, 100 + probe_offset].map(|sample_count| {
+            let mut estimator = CapacityEstimator::default();
+            saturate_link(&mut estimator, 3.0, 0.1, sample_count);
+            estimator
+        });
+        for &pause_percent in pause_percents.iter().cycle().take(sample_count) {
+            let [uplink, downlink] = estimators.map(|estimator| estimator.get_rates(3.0));
+            let rate = uplink.pacing_rate.min(downlink.probed_capacity);
+            for (estimator, is_downlink) in estimators.iter_mut().zip([false, true]) {
                 let sample = RateSample {
-                    rate: send_rate.min(grant_rate) * (100 - pause_percent) as f64 / 100.0,
+                    rate: rate * (100 - pause_percent) as f64 / 100.0,
                     duration_ns: SECOND / 100,
                     has_standing_queue: false,
                     max_gap_ns: pause_percent * SECOND / 10_000,
+                    is_downlink,
                     hosts: RemoteHosts(1),
                 };
-                (estimators.iter_mut()).for_each(|estimator| estimator.add_sample(sample, 3.0));
+                estimator.add_sample(sample, 3.0);
             }
-            let capacities = estimators.map(|estimator| estimator.get_rates(3.0).capacity);
+        }
+        let [uplink, downlink] = estimators.map(|estimator| estimator.get_rates(3.0));
+        uplink.capacity.min(downlink.capacity)
+    }
+
+    #[test]
+    fn two_estimates_in_series_find_a_faster_link_despite_pauses() {
+        for probe_offset in 0..34 {
+            let capacity = recover_in_series(probe_offset, &[0, 30, 20], 150);
             assert!(
-                capacities.iter().all(|&capacity| capacity > 1.0),
-                "capacities = {capacities:?} with offset = {offset}"
+                capacity > 1.0,
+                "capacity = {capacity} with probe_offset = {probe_offset}"
             );
         }
+    }
+
+    #[test]
+    fn two_estimates_in_series_find_a_faster_link_without_pauses() {
+        for probe_offset in 0..34 {
+            let capacity = recover_in_series(probe_offset, &[0], 400);
+            assert!(
+                capacity > 1.0,
+                "capacity = {capacity} with probe_offset = {probe_offset}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_queue_at_the_former_rate_reverts_an_increase() {
+        let mut estimator = CapacityEstimator::default();
+        saturate_link(&mut estimator, 3.0, 0.1, 100);
+        while estimator.get_rates(3.0).capacity < 0.105 {
+            saturate_link(&mut estimator, 3.0, 10.0, 1);
+        }
+        saturate_link(&mut estimator, 3.0, 0.1, 1);
+        assert_eq!(estimator.get_rates(3.0).capacity, 0.1);
     }
 
     #[test]
@@ -448,6 +514,7 @@ mod tests {
                 duration_ns: 2 * CAPACITY_TIMEOUT_NS,
                 has_standing_queue: false,
                 max_gap_ns: 0,
+                is_downlink: false,
             },
             3.0,
         );
@@ -465,6 +532,7 @@ mod tests {
                     duration_ns: SECOND / 10,
                     has_standing_queue,
                     max_gap_ns: 0,
+                    is_downlink: false,
                 },
                 3.0,
             );
@@ -483,6 +551,7 @@ mod tests {
                 rate: 2.0,
                 has_standing_queue: false,
                 max_gap_ns: 0,
+                is_downlink: false,
             },
             3.0,
         );
@@ -503,6 +572,7 @@ mod tests {
                 duration_ns,
                 has_standing_queue: false,
                 max_gap_ns: 0,
+                is_downlink: false,
                 hosts: RemoteHosts(host),
             };
             estimator.add_sample(sample, f64::INFINITY);

@@ -27,6 +27,7 @@ const ESTIMATOR_WORDS: usize = size_of::<CapacityEstimator>() / 8;
 pub struct Traffic {
     pub wire_bytes: u64,
     pub long_bytes: u64,
+    pub is_downlink: bool,
     pub hosts: RemoteHosts,
     /// The least excess of a round trip over its path's minimum; `Nanos::MAX` without a round trip.
     pub min_queue_delay_ns: Nanos,
@@ -37,6 +38,7 @@ impl Default for Traffic {
         Self {
             wire_bytes: 0,
             long_bytes: 0,
+            is_downlink: false,
             hosts: RemoteHosts::default(),
             min_queue_delay_ns: Nanos::MAX,
         }
@@ -124,6 +126,7 @@ impl Meter {
             rate,
             duration_ns: duration,
             max_gap_ns,
+            is_downlink: traffic.is_downlink,
             hosts: RemoteHosts(self.hosts.load(Relaxed)),
             has_standing_queue: (MIN_STANDING_QUEUE_NS..Nanos::MAX).contains(&queue_delay)
                 && max_gap_ns < MAX_TRAFFIC_GAP_NS
@@ -131,8 +134,8 @@ impl Meter {
                 && queue_delay as f64 * long_rate >= STANDING_QUEUE_BYTES,
         };
         // A few round trips between hosts that wake up late can all look queued. A sample that may lower the
-        // estimate therefore continues until its gaps are negligible.
-        if (sample.has_standing_queue && sample.has_long_gap())
+        // estimate therefore continues until its pauses are negligible.
+        if (sample.has_standing_queue && self.load_estimator().has_pause(&sample))
             || (self.start_bytes)
                 .compare_exchange(start_bytes, total, Relaxed, Relaxed)
                 .is_err()
@@ -168,6 +171,7 @@ mod tests {
         let meter = Meter::new_zeroed();
         for (step, &min_queue_delay_ns) in (1..=1000).zip(queue_delays.iter().cycle()) {
             let traffic = Traffic {
+                is_downlink: false,
                 hosts: RemoteHosts::default(),
                 wire_bytes: 10_000,
                 long_bytes,
@@ -183,6 +187,7 @@ mod tests {
         let meter = Meter::new_zeroed();
         for step in 1..100 {
             let traffic = Traffic {
+                is_downlink: false,
                 hosts: RemoteHosts::default(),
                 wire_bytes: 300_000,
                 long_bytes: 300_000,
@@ -198,6 +203,7 @@ mod tests {
         let meter = Meter::new_zeroed();
         for step in (1..=10_000).filter(|step| step % 30 < 10) {
             let traffic = Traffic {
+                is_downlink: false,
                 hosts: RemoteHosts::default(),
                 wire_bytes: 10_000,
                 long_bytes: 10_000,
