@@ -87,6 +87,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [Reusing reassembly buffers](reassembly-buffers.md)
 - [Submission from any core](handoff-rings.md)
 - [An engine that is behind](saturated-engine.md)
+- [A backlog must not lower the capacity](backlog-capacity.md)
 - [Refusals after a stall](stalls-and-refusals.md)
 - [What a stall costs, and estimates that outlast it](stalls.md)
 - [Long messages on a busy core, and relative saturation](long-work-on-a-busy-core.md)
