@@ -338,3 +338,22 @@ fn receipt_of_a_reply_waits_for_another_completion_or_a_timeout() {
         fixture.complete_future(call).unwrap();
     }
 }
+
+#[test]
+fn engine_reads_for_a_thread_with_a_polling_task_only_after_a_longer_timeout() {
+    let mut fixture = Fixture::new();
+    let expired_endpoint = fixture.endpoint.with_timeout(Duration::ZERO);
+    let mut receipt = expired_endpoint.send(fixture.address, b"").unwrap();
+    drop(expired_endpoint);
+    let polled_mask = &fixture.worker.shared.notifications.polled_mask;
+    polled_mask.store(u8::MAX, std::sync::atomic::Ordering::Relaxed);
+    let now = read_clock();
+    while read_clock() == now {}
+    let runner = get_runner(&mut fixture.worker.runner);
+    while runner.apply_queued_commands() > 0 {}
+    let readiness = [0, 99_000, 100_000].map(|delay_ns| {
+        fixture.worker.sharding.serve_shards(now + delay_ns, runner);
+        poll_once(Pin::new(&mut receipt)).is_ready()
+    });
+    assert_eq!(readiness, [false, false, true]);
+}
