@@ -21,12 +21,15 @@ The demo's own measure of the machine's noise, which has no protocol and lasts o
 | Framed, 40dbeae6 | 408, 446, 446 | 15.8, 16.8, 17.4 | 0 |
 | Framed, 8f23f655 | 494, 500, 492 | 17.3, 17.2, 18.0 | 0 |
 | Tuned TCP | 1,016, 1,188, 1,311 | 15.5, 16.7, 18.1 | 0 |
+| `tframe demo` at 1 Gb/s on 32 idle CPUs, with the first fix below: framed | 209, 169, 190 | 22.2, 21.4, 20.1 | 0 |
+| Tuned TCP | 606, 594, 631 | 23.2, 19.4, 21.0 | 0 |
+| Plain TCP | 78,119, 77,070, 81,265 | 726, 440, 554 | 0 |
 
-**Both transports are within 13% of the limit, so neither can have half of the other's p99.** The first guess, that the link's estimate caused the long tails, was wrong for these stalls: the estimate was below the
+**Framing and tuned TCP are within 13% of the limit on five CPUs, and 26% on 32, so neither can have half of the other's p99.** The first guess, that the link's estimate caused the long tails, was wrong for these stalls: the estimate was below the
 stated rate in 7% of the samples with them and in 10% without, at 0.5 Gb/s. The higher median of 8f23f655 remains without the estimate's change (494, 469 and 522 against 494, 473 and 737), and is not traced.
 
 The last of those runs had a p99 of 81 ms, from one episode in which the load's own timer was 86 ms late and the emulator 64 ms. Something outside the run had taken the CPUs. The runs of 124 and 152 ms may have been the same,
-but were not reproduced. At 1 Gb/s one emulator thread is saturated, and both transports have over 100 ms without any stall.
+but were not reproduced. At 1 Gb/s on five CPUs the emulator's thread is saturated, and both transports have over 100 ms without any stall.
 
 ## The link's estimate
 
@@ -46,7 +49,7 @@ but were not reproduced. At 1 Gb/s one emulator thread is saturated, and both tr
 | B and C at 16 times | 0; 0; 0 | 1 of 1 |
 | D. A probe lasts until a queue stands or the demand ends | Not run alone | 0 of 1 |
 | B, C and D | Not run | 2 of 3 |
-| **The same, and E: a sample's rate outside its gap starts and continues a probe** | 0; 0; 0 | 3 of 3, and 7 of 7 with variants of D |
+| The same, and E: a sample's rate outside its gap starts and continues a probe. This was the first fix | 0; 0; 0 | 3 of 3, and 7 of 7 with variants of D |
 
 A was dropped, because steady traffic on a slow link has few such runs, and its estimate expired: at 100 Mb/s without a stated rate, `key-value` had a short p99 of 4.3 ms instead of 2.3, and `query` 2.6 instead of 1.9.
 
@@ -56,11 +59,30 @@ The cost is in simulated runs on eight hosts without a stated rate, as short p99
 |---|---|---|---|
 | None of B to E | 25.2, 26.8, 26.4 | 3.4, 4.5, 3.2, 2.8 | 264, 317, 442, 296 |
 | An earlier version, in which gaps of any length count | 29.8, 30.2 | | |
-| **Gaps count from 100 µs** | 25.1, 26.6, 26.1 | 2.4, 2.3, 4.8, 2.7 | 462, 176, 543, 300 |
+| The first fix, in which they count from 100 µs | 25.1, 26.6, 26.1 | 2.4, 2.3, 4.8, 2.7 | 462, 176, 543, 300 |
 
-A probe that doubled its rate from its fourth sample recovered as fast, and had 3.6 ms in a run in which the twelfth gave 2.4.
+### What the first fix broke
 
-**What remains.** Between processes that wake up to 6 ms late and have no arrival times, 400 Mb/s are not reached with any estimate: 137 of 200 messages. The windows are the likely limit.
+The simulator has no token bucket. On a real one, [a queue now stood](bugs/long-probes-keep-a-queue.md). The old probes had been harmless there only because they did nothing: each side's pacing also hid the link from the other's.
+
+The second column is from three open messages of 1 MB and 500 short calls a second, at 50 and 100 Mb/s, as medians of the per-second figures. Each row adds to the one above.
+
+| Version | Short p50; p99, ms | Recovered within 5 s, with stalls |
+|---|---|---|
+| 40dbeae6 | 0.1; 0.2 to 1.2 in most runs, but up to 7; 17 | |
+| The first fix | 2.5 to 6; 3.7 to 16 at 50 Mb/s, in a tester's runs | 3 of 3 |
+| A pause exceeds a burst's time; only a downlink's probes are long without one | 0.1 to 4.1; 1.7 to 15 | 4 of 4 |
+| Only one in eight of those is long | 0.1, once 6.8; 0.85 to 16 | |
+| A queue at the former rate reverts an increase | 0.1; 0.35 to 2.1 | 1 of 3 |
+| Any probe is long within eight samples of a pause | 0.1 to 0.15; 0.5 to 1.7 | 2 of 6, with two runs at a time |
+| **A sample with a pause has enough demand from 40% of the estimate, instead of E** | 0.1; 0.35 to 2.2 | 5 of 6 within 2 s. The sixth reached 40 to 44 calls a second |
+
+E failed because a sample often has several pauses, and only the longest is known. Without stalls the last version recovered within about a second in five of six runs, and in 4 s in the other. In virtual time no seed of 72 fails, at 1, 2 or 3 ms of lateness.
+
+**Its cost.** Beside 40dbeae6 in four rounds on the token bucket, the short p99 was 0.35 to 2.2 ms against 0.3 to 1.2. Simulated at 25 Gb/s it is 26.0, 26.1 and 26.2 µs. `key-value` at 100 Mb/s for 30 s has 3.4 and 2.5 ms against
+2.2 and 2.5, and 702 and 510 undelivered messages against 412 and 465. That includes the backlog's change below, and the seeds differ by as much.
+
+**What remains.** Between processes that wake up to 6 ms late and have no arrival times, 400 Mb/s were not reached with any of A and B: 137 of 200 messages. The windows are the likely limit.
 
 ## The backlog's order
 
