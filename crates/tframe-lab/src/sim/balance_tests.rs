@@ -79,41 +79,41 @@ fn long_messages_move_no_peer_under_a_steady_load() {
     assert!(late.common.core_load_max_over_mean < 1.2, "{late}");
 }
 
-/// One core cannot carry calls at this interval.
-const DOMINANT_INTERVAL_NS: usize = 400;
-
-/// Returns the calls of host 0 to each of `peers` in turn, for `duration_ns` each.
+/// Returns a call in every `interval_ns` from host 0 to each of `peers` in turn, for `duration_ns` each.
 fn create_dominant_calls(
     peers: Range<u32>,
     start_ns: Nanos,
     duration_ns: Nanos,
+    interval_ns: usize,
 ) -> impl Iterator<Item = TraceRow> {
     (0..).zip(peers).flat_map(move |(index, peer)| {
         let start_ns = start_ns + index * duration_ns;
-        create_calls(
-            (0, peer),
-            start_ns..start_ns + duration_ns,
-            DOMINANT_INTERVAL_NS,
-        )
+        create_calls((0, peer), start_ns..start_ns + duration_ns, interval_ns)
     })
 }
 
+/// One core cannot carry either rate of calls.
 #[test]
 fn each_new_dominant_peer_spreads_before_its_backlog_grows() {
-    let rows = create_dominant_calls(1..4, 0, 4 * MILLISECOND);
-    let report = create_replay(4, rows.collect(), 0).run(&|_| {});
-    let measurements = &report.common.measurements;
-    assert_eq!(
-        measurements.messages.delivered,
-        measurements.messages.offered
-    );
-    assert!(measurements.short_latency_us.p99 < 200.0, "{report}");
+    for (interval_ns, max_latency_us) in [(500, 100.0), (400, 200.0)] {
+        let rows = create_dominant_calls(1..4, 0, 4 * MILLISECOND, interval_ns);
+        let report = create_replay(4, rows.collect(), 0).run(&|_| {});
+        let measurements = &report.common.measurements;
+        assert_eq!(
+            measurements.messages.delivered,
+            measurements.messages.offered
+        );
+        assert!(
+            measurements.short_latency_us.p99 < max_latency_us,
+            "{report}"
+        );
+    }
 }
 
 #[test]
 fn batches_of_calls_open_no_extra_subflow() {
     let rows = (0..20).flat_map(|index| {
-        let start_ns = index * MILLISECOND;
+        let start_ns = index * MILLISECOND / 2;
         create_calls((0, 1), start_ns..start_ns + 50, 1)
     });
     let report = create_replay(2, rows.collect(), 0).run(&|_| {});
@@ -123,12 +123,13 @@ fn batches_of_calls_open_no_extra_subflow() {
 #[test]
 fn former_dominant_peers_release_their_subflows_to_a_new_one() {
     let (last_peer, last_start_ns) = (13, 14_000 * MILLISECOND);
-    let rows = create_dominant_calls(1..last_peer, 0, 3 * MILLISECOND)
+    let rows = create_dominant_calls(1..last_peer, 0, 3 * MILLISECOND, 400)
         .chain((1..=last_peer).flat_map(|peer| create_calls((0, peer), 0..last_start_ns, 400_000)))
         .chain(create_dominant_calls(
             last_peer..last_peer + 1,
             last_start_ns,
             5 * MILLISECOND,
+            400,
         ));
     let mut simulation = create_replay(last_peer + 1, rows.collect(), last_start_ns);
     simulation.options.engines = Some(8);
