@@ -17,9 +17,13 @@ fn create_replay(hosts: u32, rows: Vec<TraceRow>, warmup_ns: Nanos) -> Simulatio
         hosts,
         ..RunOptions::default()
     };
-    let mut simulation = Simulation::new(&run, &SimOptions::default()).unwrap();
+    create_replay_with(&run, rows, warmup_ns)
+}
+
+fn create_replay_with(run: &RunOptions, rows: Vec<TraceRow>, warmup_ns: Nanos) -> Simulation {
+    let mut simulation = Simulation::new(run, &SimOptions::default()).unwrap();
     let workload = Workload::replay(
-        Trace::from_rows(hosts, rows),
+        Trace::from_rows(run.hosts, rows),
         *simulation.workloads[0].1.get_parameters(),
     );
     simulation.window = workload.get_window(Some(warmup_ns));
@@ -118,6 +122,29 @@ fn batches_of_calls_open_no_extra_subflow() {
     });
     let report = create_replay(2, rows.collect(), 0).run(&|_| {});
     assert_eq!(report.counters["extra_subflows_opened"], 0, "{report}");
+}
+
+#[test]
+fn short_spike_splits_only_a_plaintext_peer() {
+    for tls in [false, true] {
+        let run = RunOptions {
+            hosts: 2,
+            tls,
+            ..RunOptions::default()
+        };
+        // The last call keeps the run going until a TLS handshake would have ended.
+        let rows = create_calls((0, 1), 0..MILLISECOND / 8, 500).chain(create_calls(
+            (0, 1),
+            5 * MILLISECOND..5 * MILLISECOND + 1,
+            1,
+        ));
+        let report = create_replay_with(&run, rows.collect(), 0).run(&|_| {});
+        assert_eq!(
+            report.counters["extra_subflows_opened"] == 0,
+            tls,
+            "{report}"
+        );
+    }
 }
 
 #[test]
