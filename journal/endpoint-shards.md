@@ -194,7 +194,7 @@ Six CPUs cannot run the rig at that load per core, because its peers saturate fi
 | Several receivers never empty the window, so it only followed their rate, and that followed the window down | It grows while a receiver waits and the engine has a backlog | Closed loop, thousand calls and requests: 971 and 465; 779 and 223; 864 and 140 | 463, 557 and 531 of each |
 | 90 messages overflowed a shard's queue. Each further record took an allocation, and the engine moved it | 256 KiB instead of 64 | Closed loop, thousand pairs: 309, 354, 383 | 665, 662, 688 |
 | An engine took over from a worker that was only busy | 100 µs instead of 16 beside a polling task | No difference in that program. The rig at 25 Gb/s: 0.51, 0.35, 0.60 | 0.55, 0.54, 0.64, under `perf` |
-| The receipts of replies were a third of the publications | They wait for the shard's next completion | The rig at 25 Gb/s: 0.61, 0.44, 0.71 | The same three runs, so no gain is shown |
+| The receipts of replies were a third of the publications | They wait for the shard's next completion | The rig at 25 Gb/s: 0.61, 0.44, 0.71 | The same three runs. It showed no gain and delayed receipts by 100 µs, so a8637615 is reverted |
 | A receiver visited 16 channels three times per message | A mask of shards with messages, and a count of announcements | The rig's `pop_message`: 716 ns per pair at 18 Gb/s | 394 ns at 25 Gb/s, in another run |
 | The shards opened only at the end of a 4 ms interval, and not if the lock was taken then | They open at the 64th switch | First 20 ms at 400,000 pairs/s: p50 45, 30, 31 ms | 44, 38, 26: no gain is shown |
 | Engine 0 starts with every destination, and reported one owner in 13 | It reports each while they are wrong | Two engines: 918, 869, 1,181 hand-offs | 777, 1,230, 907: no gain is shown |

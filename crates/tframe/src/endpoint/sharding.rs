@@ -29,8 +29,6 @@ const THREAD_IDLE_NS: Nanos = 100_000;
 /// The engine's thread reads this many completions at once.
 const READ_LIMIT: usize = 64;
 const RETRY_INTERVAL_NS: Nanos = 4_000;
-/// The receipt of a reply waits this long for another completion of its shard.
-const RECEIPT_TIMEOUT_NS: Nanos = 100_000;
 /// The messages of a shard move to the primary channel after this long without a dequeue.
 const DEQUEUE_TIMEOUT_NS: Nanos = 400_000;
 
@@ -43,7 +41,6 @@ struct ShardTimers {
     read_deadline: Nanos,
     /// Until then, a polling task postpones that.
     polled_read_deadline: Nanos,
-    receipt_deadline: Nanos,
     dequeue_deadline: Nanos,
     command_position: u64,
     command_time: Nanos,
@@ -69,7 +66,6 @@ impl Sharding {
             read_position: 0,
             read_deadline: Nanos::MAX,
             polled_read_deadline: 0,
-            receipt_deadline: Nanos::MAX,
             dequeue_deadline: Nanos::MAX,
             command_position: 0,
             command_time: 0,
@@ -189,11 +185,7 @@ impl Sharding {
             if commands.get_position() != timers.command_position {
                 (timers.command_position, timers.command_time) = (commands.get_position(), now);
             }
-            timers.receipt_deadline = match queue.deferred_receipts.is_empty() {
-                true => Nanos::MAX,
-                false => timers.receipt_deadline.min(now + RECEIPT_TIMEOUT_NS),
-            };
-            if queue.has_unpublished || now >= timers.receipt_deadline {
+            if queue.has_unpublished {
                 timers.publish_completions(now, queue);
             }
             let is_polled = polled_mask >> index & 1 != 0 && now < timers.polled_read_deadline;
@@ -252,7 +244,6 @@ impl Sharding {
 }
 
 fn drain_queue(queue: &mut ShardQueue, shard: &Channel) {
-    queue.push_deferred_receipts();
     while !queue.completions.is_empty() {
         queue.completions.flush(Urgency::Immediate);
         shard.update_queues();
@@ -262,8 +253,6 @@ fn drain_queue(queue: &mut ShardQueue, shard: &Channel) {
 impl ShardTimers {
     #[inline]
     fn publish_completions(&mut self, now: Nanos, queue: &mut ShardQueue) {
-        queue.push_deferred_receipts();
-        self.receipt_deadline = Nanos::MAX;
         queue.completions.flush_without_wake();
         queue.has_unpublished = queue.completions.has_overflow();
         if self.read_deadline == Nanos::MAX {

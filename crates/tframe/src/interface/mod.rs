@@ -20,6 +20,4 @@ pub(crate) use self::queue::{
 pub(crate) use self::records::{
     Command, Completion, MessageHeader, Notice, Operation, Target, read_address, write_address,
 };
-pub(crate) use self::shards::{
-    REPLY_TAG_BIT, SHARD_COUNT, ShardQueue, TAG_INDEX_BITS, compute_tag_prefix,
-};
+pub(crate) use self::shards::{SHARD_COUNT, ShardQueue, TAG_INDEX_BITS, compute_tag_prefix};

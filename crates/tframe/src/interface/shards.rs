@@ -5,29 +5,20 @@
 
 use std::sync::Arc;
 
-use tframe_proto::{MessageId, PathKind, PeerIdentity};
+use tframe_proto::{MessageId, PeerIdentity};
 
 use super::{Completion, Notice, Sender};
 
 /// The shards of each engine. A `u8` has a bit for each.
 pub(crate) const SHARD_COUNT: usize = 8;
-/// The low bits of a tag are its send's index.
-pub(crate) const TAG_INDEX_BITS: u32 = 27;
-pub(crate) const REPLY_TAG_BIT: u64 = 1 << TAG_INDEX_BITS;
-/// The four bits from here are the index of the tag's shard plus one, or zero.
-const TAG_SHARD_SHIFT: u32 = TAG_INDEX_BITS + 1;
+/// The low bits of a tag are its send's index. The four above them are its shard's index plus one, or zero.
+pub(crate) const TAG_INDEX_BITS: u32 = 28;
 /// How many consecutive messages go to one shard, whose thread then reads them together.
 const MAX_RUN_LENGTH: usize = 4;
 
 /// Returns the bits that mark a tag of the shard with `shard_index`.
 pub(crate) fn compute_tag_prefix(shard_index: usize) -> u64 {
-    (shard_index as u64 + 1) << TAG_SHARD_SHIFT
-}
-
-/// Returns `usize::MAX` for a tag of the primary channel.
-#[inline(always)]
-fn get_shard_index(tag: u64) -> usize {
-    ((tag as u32 >> TAG_SHARD_SHIFT) as usize).wrapping_sub(1)
+    (shard_index as u64 + 1) << TAG_INDEX_BITS
 }
 
 pub(crate) struct ShardQueue {
@@ -40,9 +31,6 @@ pub(crate) struct ShardQueue {
     pub(crate) has_dequeues: bool,
     /// Whether completions are waiting to be published.
     pub(crate) has_unpublished: bool,
-    /// Confirmed replies, which wait for the next publication. Few applications await them, and each
-    /// publication costs both threads two cache misses.
-    pub(crate) deferred_receipts: Vec<(u64, PathKind)>,
 }
 
 impl ShardQueue {
@@ -53,15 +41,6 @@ impl ShardQueue {
             message_count: 0,
             has_dequeues: false,
             has_unpublished: false,
-            deferred_receipts: Vec::new(),
-        }
-    }
-
-    /// Moves the deferred receipts to `completions`.
-    #[inline]
-    pub(crate) fn push_deferred_receipts(&mut self) {
-        for (tag, path) in self.deferred_receipts.drain(..) {
-            self.completions.push(Completion::Confirmed { tag, path });
         }
     }
 
@@ -104,18 +83,10 @@ impl ShardRouter {
     /// Returns the shard that gets the outcome of the send with `tag`.
     #[inline(always)]
     pub(super) fn find_queue(&mut self, tag: u64) -> Option<&mut ShardQueue> {
-        let queue = self.queues.get_mut(get_shard_index(tag))?;
+        let index = ((tag as u32 >> TAG_INDEX_BITS) as usize).wrapping_sub(1);
+        let queue = self.queues.get_mut(index)?;
         queue.has_unpublished = true;
         Some(queue)
-    }
-
-    /// Takes the receipt of the send with `tag` if that is a reply of a shard, and returns whether it has.
-    #[inline(always)]
-    pub(super) fn try_defer_receipt(&mut self, tag: u64, path: PathKind) -> bool {
-        (self.queues.get_mut(get_shard_index(tag)))
-            .filter(|_| tag & REPLY_TAG_BIT != 0)
-            .map(|queue| queue.deferred_receipts.push((tag, path)))
-            .is_some()
     }
 
     /// Returns the shard for the next one-way message or request: in rotation, one with the fewest of them.

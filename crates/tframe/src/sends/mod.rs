@@ -7,10 +7,10 @@ use tframe_proto::{AwaitedRequests, Limits, MessageId, SHORT_MESSAGE_BYTES, Send
 
 use self::budget::Budget;
 pub(crate) use self::budget::Charge;
-use crate::interface::{Operation, REPLY_TAG_BIT, TAG_INDEX_BITS, Target};
+use crate::interface::{Operation, TAG_INDEX_BITS, Target};
 
 pub(crate) struct SendEntry<State> {
-    /// A serial number above the table's prefix, [`REPLY_TAG_BIT`] and the entry's index. A cancellation or an outcome can arrive after the
+    /// A serial number above the table's prefix and the entry's index. A cancellation or an outcome can arrive after the
     /// index has been reused, and must not match then.
     pub(crate) tag: u64,
     pub(crate) target: Target,
@@ -161,7 +161,6 @@ impl<State> SendTable<State> {
         self.serial_number = self.serial_number.wrapping_add(1);
         let tag = u64::from(self.serial_number) << 32
             | self.tag_prefix
-            | (u64::from(charge.is_reply) * REPLY_TAG_BIT)
             | self.entries.vacant_key() as u64;
         self.entries.insert(SendEntry {
             tag,

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use super::*;
 use crate::clock::get_deadline;
 use crate::endpoint::Threads;
-use crate::endpoint::channel::get_thread_shard;
 use crate::{
     Config, Delivery, Endpoint, FailureReason, Limits, MemoryNetwork, Received, SendError,
 };
@@ -303,40 +302,6 @@ fn receiver_counts_as_waiting_until_its_future_is_dropped() {
     assert!(poll_once(future.as_mut()).is_pending() && receivers.has_shard_waiters());
     drop(future);
     assert!(!receivers.has_shard_waiters());
-}
-
-#[test]
-fn receipt_of_a_reply_waits_for_another_completion_or_a_timeout() {
-    let mut fixture = Fixture::new();
-    for is_timeout in [false, true] {
-        let call = fixture.endpoint.call(fixture.address, b"").unwrap();
-        let request = fixture.receive_message();
-        fixture.open_shards();
-        let mut receipt = fixture.endpoint.reply(&request, b"").unwrap();
-        let (runner, sharding) = (
-            get_runner(&mut fixture.worker.runner),
-            &mut fixture.worker.sharding,
-        );
-        let (shard_index, deadline) = (get_thread_shard(), get_deadline(TIMEOUT));
-        while (runner.adapter.reporter.shards.queues[shard_index].deferred_receipts).is_empty() {
-            assert!(read_clock() < deadline, "no receipt within {TIMEOUT:?}");
-            runner.apply_queued_commands();
-            runner.run_pass();
-        }
-        let mut poll_receipt = |now, has_completion| {
-            runner.adapter.reporter.shards.queues[shard_index].has_unpublished = has_completion;
-            sharding.serve_shards(now, runner);
-            (fixture.endpoint.get_shared()).read_completions(shard_index);
-            poll_once(Pin::new(&mut receipt)).is_ready()
-        };
-        let now = read_clock();
-        assert!(!poll_receipt(now, false));
-        assert!(poll_receipt(
-            now + u64::from(is_timeout) * 100_000,
-            !is_timeout
-        ));
-        fixture.complete_future(call).unwrap();
-    }
 }
 
 #[test]
