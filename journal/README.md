@@ -82,6 +82,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [The engine's work per message](fast-path.md)
 - [The steady state of a session](steady-state.md)
 - [Keeping a peer on its engine](stable-ownership.md)
+- [A peer that suddenly dominates](dominant-peer.md)
 - [Bounding the work for long messages](bounded-long-work.md)
 - [Ownership of records, devices and queues](buffer-ownership.md)
 - [Reusing reassembly buffers](reassembly-buffers.md)

@@ -136,4 +136,4 @@ short messages at that rate are a lasting load, so they now split the peer after
 | 2 | 100 | |
 | **1** | 68 | 66, 132, 56, 32 |
 
-The target of 50 would need a split within about 0.3 ms, and so after a burst of 300 messages. That was not built.
+The target of 50 would need a split within about 0.3 ms, and so after a burst of 300 messages. That was [built later](dominant-peer.md), and replaced this rule.
