@@ -10,17 +10,12 @@ use smallvec::SmallVec;
 
 use crate::Nanos;
 use crate::timeouts::{
-    CONNECTED_SLOT_NS, LATE_HELLO_MEMORY_NS, LATE_HELLO_NS, MAX_YIELD_NS, MIN_YIELD_NS,
-    PERSISTENT_DIAL_GAP_NS, UNANSWERED_SLOT_NS,
+    CONNECTED_SLOT_NS, MAX_YIELD_NS, MIN_YIELD_NS, PERSISTENT_DIAL_GAP_NS, UNANSWERED_SLOT_NS,
 };
 
 const SLOT_COUNT: usize = 32;
 /// This many concurrent dials suggest that a whole fleet is starting.
 const BURST_DIAL_COUNT: usize = 8;
-/// A reduced limit has one further slot for this many waiting requests, which bounds their wait in handshakes.
-const REQUESTS_PER_SLOT: usize = 16;
-/// Three late hellos in a row reduce the limit to this.
-const BUSY_SLOT_COUNT: usize = SLOT_COUNT / 8;
 
 /// Returns whether the endpoint at `local` lets the one at `remote` dial first. It is true for exactly
 /// one of the two, and for about half of an endpoint's peers.
@@ -32,19 +27,11 @@ pub fn yields_first_dial(local: SocketAddr, remote: SocketAddr) -> bool {
 /// Starts dials in the order of their requests, as fast as earlier ones finish. Thousands of
 /// simultaneous handshakes would all finish late. Only the slot of a dead or paused peer expires.
 ///
-/// Late hellos show that the hosts lack CPU time, and reduce the number of slots. Further handshakes would then
-/// only lengthen each round trip, until probes, pings and lease renewals take that time. See `journal/cold-start.md`.
-///
 /// Two endpoints that dial each other at once leave a second firewall entry. So during a burst, one
 /// side of each new pair waits for the other.
 pub struct DialLimiter<K> {
     /// The holders of the slots and when each expires.
     slots: VecDeque<(K, Nanos)>,
-    /// The limit that the hellos' delays have set, and when it lapses.
-    reduced_limit: usize,
-    reduced_until: Nanos,
-    /// Until when a flow that passed its verification shows that no proxy causes the late hellos.
-    verified_until: Nanos,
     waiting: VecDeque<K>,
     /// Requests that wait for the other side, and since when.
     yielded: VecDeque<(K, Nanos)>,
@@ -60,9 +47,6 @@ impl<K> Default for DialLimiter<K> {
     fn default() -> Self {
         Self {
             slots: VecDeque::new(),
-            reduced_limit: SLOT_COUNT,
-            reduced_until: 0,
-            verified_until: 0,
             waiting: VecDeque::new(),
             yielded: VecDeque::new(),
             burst_until: 0,
@@ -133,37 +117,6 @@ impl<K: Copy + Eq + Hash> DialLimiter<K> {
         }
     }
 
-    /// Records that a dial's hello has been answered `delay_ns` later than the kernel's round trip explains.
-    pub fn record_hello_delay(&mut self, now: Nanos, delay_ns: Nanos) {
-        if now >= self.reduced_until {
-            self.reduced_limit = SLOT_COUNT;
-        }
-        if delay_ns < LATE_HELLO_NS {
-            self.reduced_limit = (self.reduced_limit + 1).min(SLOT_COUNT);
-        } else {
-            self.reduced_limit = self.reduced_limit.div_ceil(2);
-            self.reduced_until = now + LATE_HELLO_MEMORY_NS;
-        }
-    }
-
-    /// Records that a dial's flow has passed its verification, after hellos with `delay_ns`.
-    pub fn record_verification(&mut self, now: Nanos, delay_ns: Nanos) {
-        if delay_ns >= LATE_HELLO_NS {
-            self.verified_until = now + LATE_HELLO_MEMORY_NS;
-        }
-    }
-
-    /// Returns whether most hellos are late, and come from busy hosts and not through a distant proxy.
-    pub fn has_busy_peers(&self, now: Nanos) -> bool {
-        self.reduced_limit <= BUSY_SLOT_COUNT && now < self.reduced_until.min(self.verified_until)
-    }
-
-    /// Returns from when a dial may start, if at most `count` may be in progress without late hellos.
-    fn get_start_time(&self, count: usize) -> Nanos {
-        let reduced_count = self.reduced_limit + self.waiting.len() / REQUESTS_PER_SLOT;
-        (self.get_free_time(reduced_count).min(self.reduced_until)).max(self.get_free_time(count))
-    }
-
     /// Returns from when fewer than `count` slots are held.
     fn get_free_time(&self, count: usize) -> Nanos {
         let Some(index) = self.slots.len().checked_sub(count) else {
@@ -207,10 +160,10 @@ impl<K: Copy + Eq + Hash> DialLimiter<K> {
     #[inline]
     fn get_slot_time(&self) -> Nanos {
         if !self.waiting.is_empty() {
-            return self.get_start_time(SLOT_COUNT);
+            return self.get_free_time(SLOT_COUNT);
         }
         self.yielded.front().map_or(Nanos::MAX, |&(_, since)| {
-            self.get_start_time(BURST_DIAL_COUNT)
+            self.get_free_time(BURST_DIAL_COUNT)
                 .clamp(since + MIN_YIELD_NS, since + MAX_YIELD_NS)
         })
     }
@@ -259,38 +212,6 @@ mod tests {
                 (SLOT_COUNT + 1 - BURST_DIAL_COUNT, SLOT_COUNT + 1)
             ]
         );
-    }
-
-    #[test]
-    fn late_hellos_reduce_the_slots_until_prompt_ones_follow_or_they_lapse() {
-        for (prompt_count, now, request_count, expected_count) in [
-            (0, 0, 10, 1),
-            (0, 0, 100, 6),
-            (3, 0, 10, 4),
-            (0, LATE_HELLO_MEMORY_NS, 100, SLOT_COUNT),
-        ] {
-            let mut limiter = DialLimiter::default();
-            (0..5).for_each(|_| limiter.record_hello_delay(0, LATE_HELLO_NS));
-            (0..prompt_count).for_each(|_| limiter.record_hello_delay(0, LATE_HELLO_NS - 1));
-            (0..request_count).for_each(|key| limiter.request_slot(now, key, false));
-            let started_count = std::iter::from_fn(|| limiter.assign_slot(now)).count();
-            assert_eq!(started_count, expected_count);
-        }
-    }
-
-    #[test]
-    fn peers_are_busy_only_if_a_flow_with_late_hellos_has_been_verified() {
-        for (late_count, verified_delay_ns, now, expected) in [
-            (3, LATE_HELLO_NS, 0, true),
-            (2, LATE_HELLO_NS, 0, false),
-            (3, LATE_HELLO_NS - 1, 0, false),
-            (3, LATE_HELLO_NS, LATE_HELLO_MEMORY_NS, false),
-        ] {
-            let mut limiter = DialLimiter::<usize>::default();
-            limiter.record_verification(0, verified_delay_ns);
-            (0..late_count).for_each(|_| limiter.record_hello_delay(now, LATE_HELLO_NS));
-            assert_eq!(limiter.has_busy_peers(now), expected);
-        }
     }
 
     #[test]
