@@ -1,7 +1,7 @@
 # What a stall costs, and estimates that outlast it
 
 **Problem.** On a machine with steal time, four runs of `tframe demo` had a short p99 of 1.7, 2.4, 124 and 152 ms, against tuned TCP's 7.5, 4.3, 110 and 5.5. The aim was half of tuned TCP's p99 and no
-refusal, while stalls of 2 to 20 ms take 5% of every core. `benchmarks/inject_stalls.py` causes such stalls. Wall-clock figures are from five CPUs of a shared Zen 5 guest.
+refusal, while stalls of 2 to 20 ms take 5% of every core. `benchmarks/inject_stalls.py` causes such stalls. Wall-clock figures are from five CPUs of a shared Zen 5 guest. There, 8f23f655 was built without link-time optimization.
 
 ## The limit
 
@@ -30,6 +30,8 @@ stated rate in 7% of the samples with them and in 10% without, at 0.5 Gb/s. The 
 
 The last of those runs had a p99 of 81 ms, from one episode in which the load's own timer was 86 ms late and the emulator 64 ms. Something outside the run had taken the CPUs. The runs of 124 and 152 ms may have been the same,
 but were not reproduced. At 1 Gb/s on five CPUs the emulator's thread is saturated, and both transports have over 100 ms without any stall.
+
+On the rig with two cores at 4 Gb/s, `--stall-ms 100` refused no send in two runs of 40dbeae6 and three of 65778baa. The admission rule was therefore left unchanged.
 
 ## The link's estimate
 
