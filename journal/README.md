@@ -55,6 +55,7 @@ their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file per b
 - [When to redial, from which port, and when to fall back](dial-policy.md)
 - [Letting any port carry a flow](dial-ports.md)
 - [Cold starts: slow networks and firewall entries](cold-start.md)
+- [The cost of a sparse pair's call](sparse-pairs.md)
 - [Storms of TLS handshakes](handshake-storms.md)
 - [Telling a slow peer from a broken connection](silent-connections.md)
 - [Slow peers and input backlogs](slow-peers.md)

@@ -48,6 +48,30 @@ The simulator's kernel reports no round trip, so **this hides the cost there, an
 - **CPU.** The 200 endpoints need 31 s of CPU time in 8 s on three cores. In a profile of the earlier version, a quarter was raw sends of claim probes, pings and their answers.
 - **Not built:** a limit on dials that follows their completions when SYNs are unanswered, and socket calls off the engines' threads.
 
+## Saturated cores
+
+200 endpoints on three cores at 30 calls/s each have 500 µs per call. Tuned TCP takes 280 to 370 in the first seconds, and has a p99 of 9 to 86 ms. tframe saturates the cores, so every figure follows
+the machine's other load: twelve runs of one binary failed 0 to 745 calls. **The targets, no failure and ten times TCP's p99, are missed.**
+
+`benchmarks/sparse_pairs.py --endpoints 20 --rate 30`, 48,000 scheduled calls, wall-clock. Runs in one pair of rows were alternated.
+
+| Version | Failed | Replied p99, s | Probe timeouts, thousands |
+| --- | --- | --- | --- |
+| 40dbeae6 | 431, 158, 6 | 3.6, 2.8, 3.2 | 29, 20, 17 |
+| With [fewer wake-ups and packets](sparse-pairs.md) (kept) | 169, 3, 0 | 3.8, 2.0, 0.9 | 18, 12, 8 |
+| 40dbeae6 | 244, 2,082, 0 | 2.4, 3.9, 1.7 | 20, 78, 10 |
+| With those and both options below (d054d7fd) | 79, 4, 0 | 4.3, 3.0, 2.2 | 8, 6, 3 |
+
+| Option | Gain by itself, two runs | Why it was reverted |
+| --- | --- | --- |
+| A hello that is 25 ms late halves the limit of concurrent dials (4993e7c4) | 0 and 4 failures against 281 and 420, and a third of the probe timeouts | A tester called 60 servers through a proxy with a 40 ms round trip, and 58 calls failed. A late hello does not show a lack of CPU time, and without one the limit only serializes dials |
+| Among late hellos, messages follow `Bind` and the flow starts with their round trip (aae097ac) | Unconditionally and with 50 ms, 0 and 77 failures | Without the limit, a reply timed out 225 ms after its call in one fault schedule with lasting loss. That was not traced. Probably a retransmitted hello set the offset of the clocks |
+
+The limit also lowered the batching: a packet cost about 50 µs instead of 32, so the p99 did not fall. A limit that follows the process's own wait for a CPU was not tried.
+
+In a profile, 65% of the time is in the kernel. About a third of the whole comes from the 20 endpoints of each host: every packet passes their 20 socket filters and tcx programs, and one of kernel TCP is
+also cloned for their 20 raw sockets (12%). An unloaded new pair has 14 packets besides its call's four, and under saturation lease renewals take 3.3 packets per call. A prototype's two failures of `tframe fleet merge` did not recur in about 50 saturated runs, and remain unexplained.
+
 ## Firewall entries
 
 `tframe sim --hosts 1000 --cold` filled all 64,000 entries, although its pairs need 59,904. When both
