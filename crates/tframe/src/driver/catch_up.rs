@@ -27,12 +27,13 @@ pub(super) struct CatchUp {
 
 impl CatchUp {
     /// Begins a pass that may read for `late_ns` because it is late, which is 0 if it is not.
+    /// With `has_queued_work`, earlier passes have left messages or hand-offs.
     /// Returns its limit, and whether it is a step.
     #[inline]
-    pub fn begin_pass(&mut self, late_ns: Nanos, has_queued_messages: bool) -> (ReadLimit, bool) {
+    pub fn begin_pass(&mut self, late_ns: Nanos, has_queued_work: bool) -> (ReadLimit, bool) {
         let was_late = std::mem::replace(&mut self.was_late, late_ns > STEP_NS);
         let is_step = !self.was_late
-            || (late_ns < RARE_POLL_NS && !was_late && !self.is_active() && !has_queued_messages);
+            || (late_ns < RARE_POLL_NS && !was_late && !self.is_active() && !has_queued_work);
         if late_ns > 0 {
             self.remaining = ReadLimit {
                 duration_ns: late_ns.max(self.remaining.duration_ns),
@@ -77,10 +78,10 @@ mod tests {
     use super::*;
 
     /// Returns the reading time of each pass, for input that never ends.
-    fn list_durations(late_times_ns: &[Nanos], has_queued_messages: bool) -> Vec<Nanos> {
+    fn list_durations(late_times_ns: &[Nanos], has_queued_work: bool) -> Vec<Nanos> {
         let mut catch_up = CatchUp::default();
         let run_pass = |&late_ns: &Nanos| {
-            let (limit, _) = catch_up.begin_pass(late_ns, has_queued_messages);
+            let (limit, _) = catch_up.begin_pass(late_ns, has_queued_work);
             catch_up.end_step(ReadLimit {
                 batch_count: 1,
                 ..limit

@@ -44,6 +44,42 @@ fn application_that_polls_rarely_receives_messages() {
     assert_eq!(attempts.next().unwrap().data, "rare");
 }
 
+/// Returns whether one poll after a pause runs all the hand-offs that two earlier polls have left.
+fn run_handoffs_after_pause() -> bool {
+    const SEND_COUNT: u64 = 10_000;
+    let (network, mut config) = (MemoryNetwork::new(), Config::default());
+    config.engines = 2;
+    let mut pollers = network.bind("192.0.2.1:7000", &config).unwrap();
+    let [owner, sender] = &mut pollers[..] else {
+        panic!("poller count = {}", pollers.len());
+    };
+    let destination: std::net::SocketAddr = "192.0.2.2:7000".parse().unwrap();
+    owner.connect(destination).unwrap();
+    owner.poll();
+    assert_eq!(sender.get_owner(destination), Some(owner.get_index()));
+    for tag in 0..SEND_COUNT {
+        let options = SendOptions {
+            tag,
+            ..SendOptions::default()
+        };
+        sender.send(destination, b"handed off", options).unwrap();
+    }
+    sender.flush();
+    sender.poll();
+    owner.poll();
+    owner.poll();
+    thread::sleep(Duration::from_millis(30));
+    owner.poll();
+    owner.get_counters().handoffs_received >= SEND_COUNT
+}
+
+#[test]
+fn periodic_poller_runs_its_backlog_of_handoffs() {
+    // A pass is limited by time, so an attempt fails if its thread loses the core.
+    let successes = (0..50).filter(|_| run_handoffs_after_pause());
+    assert_eq!(successes.take(8).count(), 8);
+}
+
 #[test]
 fn pause_between_poll_and_dequeue_ends_the_lease() {
     let network = MemoryNetwork::new();
