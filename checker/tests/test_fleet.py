@@ -7,7 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from tframe_checker.daemon import Daemon
 from tframe_checker.fleet import FleetCheck
+from tframe_checker.known_issues import expect_failure, require_promise
 from tframe_checker.lab import Lab
 from tframe_checker.network import Host
 from tframe_checker.promises import format_violations
@@ -61,3 +63,25 @@ def test_acceptance_test_fails_if_the_baseline_port_is_blocked(lab: Lab, binary:
     result = subprocess.run(merge, capture_output=True, text=True, check=False)
     assert result.returncode == 1
     assert "tcp-tuned calls got no reply" in result.stderr
+
+
+@expect_failure("fleet-ignores-daemons-lease")
+def test_acceptance_test_passes_on_daemons_with_a_long_lease(lab: Lab, binary: Path) -> None:
+    network, directory = lab.create_network(), str(lab.output_directory / "records")
+    daemons = [Daemon(lab, host, "lease_ms = 2000") for host in network.hosts]
+    command = [str(binary), "fleet", "run", "--hosts", ",".join(host.address for host in network.hosts)]
+    command += f"--start {int(time.time()) + 6} --duration-s 3 --timeout-ms 1000 --rate 20".split()
+    command += ["--long-share", "0", "--baseline-first", "--output", directory]
+    machines = [
+        lab.start_program(
+            daemon.host.namespace,
+            [*command, "--daemon", str(daemon.socket_path)],
+            f"machine{daemon.host.index}.log",
+        )
+        for daemon in daemons
+    ]
+    assert [machine.wait(60) for machine in machines] == [0, 0]
+    merge = [str(binary), "fleet", "merge", "--expect-no-faults", directory]
+    result = subprocess.run(merge, capture_output=True, text=True, check=False)
+    require_promise("do not cover a framed phase" not in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
