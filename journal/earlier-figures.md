@@ -7,6 +7,34 @@ The figures that replaced them were taken shortly before the last change to the 
 Every later run of `demo` shared its cores, with a machine noise of 11 to 71 ms, and was discarded. One run of the code of 0910a548 on nine cores of a busy machine had a short p99 of 1,122 µs,
 against 4,456 for `tcp-tuned` and 130,548 for `tcp`. Three more runs of `rate --device dpdk --interface tokio`, at 3f86d72e, made 732,000 to 820,000 calls/s.
 
+## One host at full rate (wall-clock)
+
+At 3df0995d. Each row is five runs of 10 s on one of three machines, most of them disturbed by other guests. "Suspended" is the share of the time for which the rig's threads had no CPU.
+
+| Machine, cores | Held | Suspended, % | Short p50, µs | Short p99, µs | Idle p99, µs | Refused, thousands | Peer moves/s | Page faults/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A, 8 | The last | 3.9, 3.8, 0.8, 2.1, 0.0 | 889, 60, 28, 218, 20 | ∞, ∞, 1,278, ∞, 84 | 473, 65, 177, 186, 49 | 2,907, 404, 23, 1,060, 0 | 265, 125, 21, 197, 0 | 12,428, 4,300, 17, 7,846, 84 |
+| A, 6 | The last | 2.9, 0.6, 0.8, 1.3, 0.0 | 655, 38, 145, 160, 28 | ∞, 1,376, ∞, ∞, 133 | 181, 7,012, 162, 61, 46 | 5,406, 0.2, 2,063, 1,625, 0 | 208, 41, 42, 27, 41 | 17,557, 161, 911, 1,866, 97 |
+| B, 8 | All | 0.9, 1.0, 0.0, 0.3, 0.7 | 25, 25, 19, 23, 25 | 860, 1,237, 84, 149, 791 | 153, 741, 45, 52, 138 | 0 | 3, 3, 1, 2, 11 | 58, 119, 93, 161, 207 |
+| B, 6 | None | 0.7, 0.7, 0.2, 0.7, 0.3 | 80, 77, 41, 124, 59 | ∞, 186,647, 12,583, ∞, 249,561 | 578, 264, 453, 60, 98 | 666, 611, 147, 797, 240 | 40, 44, 30, 40, 36 | 644, 817, 244, 796, 848 |
+| C, 8 | All | 1.2, 0.9, 0.0, 0.0, 0.0 | 27, 24, 18, 17, 17 | 1,769, 2,523, 72, 64, 64 | 379, 3,195, 40, 35, 34 | 0 | 32, 12, 0, 1, 0 | 110, 310, 80, 76, 84 |
+| C, 6 | The last three | 0.7, 1.4, 0.0, 0.0, 0.0 | 93, 133, 18, 17, 17 | ∞, ∞, 75, 70, 71 | 170, 39, 42, 35, 35 | 364, 1,552, 0, 0, 0 | 45, 33, 1, 3, 2 | 1,008, 1,385, 84, 77, 74 |
+
+Each run offers about 40 million messages. None was duplicated or corrupted, and one failed, in the first run on six cores. Other options had one run each of 2 or 3 s on machine A while it was quiet, on eight cores unless stated:
+
+| Options | Held | Utilization | Short p99, µs |
+| --- | --- | --- | --- |
+| `--stall-ms 20` | Yes | 0.80 | 85 |
+| `--stall-ms 200` | No; 6,584 refused | 0.80 | 158,335 |
+| `--submit any` | No | 0.73 | ∞ |
+| `--tls` | Yes | 0.81 | 289 |
+| `--interface tokio --cores 10` | No | 0.31 | ∞ |
+| `--cores 4` | No | 0.48 | ∞ |
+| `--cores 3 --link-gbps 13`; `18` | Yes; no | 0.79; 0.42 | 102; ∞ |
+| `--workload query`; `fan-out` | Yes; yes | 0.79; 0.80 | 67; 92 |
+| `--workload skewed` | No; the rig's thread of the busiest peer is saturated | 0.73 | 111,149 |
+| `--workload key-value` | No; host 0 is saturated, and one thread of the rig | 0.66 | ∞ |
+
 ## Overload (simulated)
 
 The [admission rule](../docs/library.md#overload) with the default timeout, one run each. The waits are the p99 of the accepted short messages.

@@ -11,6 +11,13 @@ The [known issues](../README.md#known-issues) list the open bugs with their test
 | 800 framed TLS client processes on one address and three cores fail to connect | Not traced, and the same before [the fix of handshake storms](handshake-storms.md). 300 framed ones and 800 with `tcp_only` pass |
 | A NAT flush soon after a receiver's pause of 250 ms recovers in 405 to 428 ms, against 17 to 49 before | The cost of [delaying a flow's check](bugs/flow-pings-saturate-busy-host.md), whose delay has no cap. No send failed |
 | A closed loop of 400 calls of 100 KB that hold 2 s of a timeout of 5 s is refused | [4 of 7 runs](bugs/overload-limit-misses-targets.md); not traced |
+| The history scenario `paths` with `--tls --seed 116858` reports `unjustified_failure`: after a reconnection, with loss and one backend moved away, sends to a live backend fail as `unreachable` within 0.3 to 2 s | 3 of 3 runs, one of them at 40dbeae6. Not traced; it resembles [a draining backend](bugs/draining-backend-fails-live-backend.md) |
+| The history check's `may_reach_closed_backend` excuses every undelivered `unreachable` at a load balancer while any backend is down | From a review. It should also require a dial |
+| One `Poller` that is polled twice every 20 to 45 ms fails 0.4 to 5% of its calls as `unreachable` in a cold start to 12 peers at 60,000 to 100,000 calls/s | 10 of 10 runs on busy cores, also at 40dbeae6. Not traced. Since [the steps of a late pass](backlog-capacity.md), its median is 1.4 to 3.4 times as high at 40 to 45 ms |
+| On a token bucket of 50 Mb/s without a stated rate, long messages raise the short p99 to 0.9 to 2.2 ms, against 0.3 to 0.55 at 40dbeae6 | The cost of [the estimate's recovery](stalls.md) |
+| A reply to a cancelled call failed as `unreachable` instead of `cancelled` | One history run of `shards --tls`; its extra subflow had probably been retired |
+| An early `Bind` among busy hosts made a reply time out 225 ms late in fault seed 376. That change was reverted, but the early `Bind` on slow networks may share the flaw | Not traced |
+| `runs_lanmark_in_alternating_rounds` lost a round, and `test_service_without_its_daemon_fails_every_health_check` did not reattach within 5 s | Once each, beside other runs that created many namespaces; 60 repetitions of the second passed. [The RTNL lock](bugs/rtnl-queue-stalls-restarts.md) is the probable cause |
 | A reply to a cancelled call can wait until the call's deadline, if an idle path closed in order and the caller then vanished | From reading |
 | Three checker tests [still need a core within milliseconds](bugs/intermittent-tests.md) | They can fail while processes of their own priority saturate the cores |
 | Sends may be refused without a fault on starved cores | [Two history runs](history-check-results.md#the-final-code) beside a build. Three `bench` tests at a load average of 89 on 32 cores, before [the rule on slowdowns](admission.md#a-slowdown-is-a-fault-first). Not repeated since |

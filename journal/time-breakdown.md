@@ -127,6 +127,56 @@ Three alternated runs on machine B, which other guests disturbed throughout. So 
 | 0910a548, six cores | All but the second | 467; infinite; 119; 89; 87 | 150; 1,769; 2,621; 41; 37 | 0; 3,836; 0; 0; 0 |
 | 3df0995d's code, six cores | The last three | Infinite; infinite; 75; 70; 71 | 170; 39; 42; 35; 35 | 364; 1,552; 0; 0; 0 |
 
+## The hard cases
+
+The rig ran 40dbeae6, which has the bug fixes but none of the work on speed, alternately with df9392de: five runs of 5 s each on one quiet Zen 3 machine. The schedule sets a run's duration, so the limit is that of the latency:
+the p99 at 1% load in the same run. The host is one machine, and uses no disk.
+
+| | Eight cores, before | After | Six cores, before | After |
+|---|---|---|---|---|
+| Held | 5 | 5 | 4 | 5 |
+| **Short p99, µs** | **69, 78, 68, 74, 79** | **72, 82, 78, 68, 108** | **90, 88, 71, 514, 106** | **75, 80, 87, 133, 75** |
+| Its limit | 33 to 36 | 29 to 47 | 32 to 41 | 34 to 41 |
+| Short p50; the wire takes 11 | 16 to 18 | 16 to 22 | 17 to 27 | 18 to 27 |
+| Input, % of the time | 41-47 | 44-52 | 51-56 | 51-56 |
+| Output; submission; idle | 22-26; 7-8; 13-24 | 22-27; 7-9; 6-20 | 27-29; 8-10; 0-6 | 27-30; 8-10; 0-4 |
+| Near the p99, µs: ring and input | 12-16 | 11-26 | 16-332 | 16-86 |
+| Late submission; output | 9-13; 4-7 | 10-18; 5-13 | 10-74; 6-32 | 12-14; 7-8 |
+| Link queues; peers and rig | 4-5; 27-30 | 4-7; 26-37 | 4-8; 21-83 | 4-6; 14-28 |
+
+**The easy case has not changed.** The slowest messages wait for the guests' timer tick, in the host and in the rig's own threads alike. The wire and the rig alone take 37 to 48 µs of that p99, against a target of 50 to 70.
+`rate --device dpdk` has not changed either: 1.17 to 1.54 million calls a second before, and 1.24 to 1.43 after. The gains are in the cases with a backlog:
+
+| Case | Before | After | Target | What stands in the way |
+|---|---|---|---|---|
+| Six cores | Above | Twice the idle p99 in two runs | In four | No idle time |
+| `--submit any` | Held 4; 194, 162, 92, ∞, 196 µs | Held 5; 111, 117, 106, 164, 104 | Twice the idle p99, in no run | [Hand-offs](handoff-rings.md) cost about two cores |
+| `--tls` | Held 3; 362, 126, 87, 194, 99 | Held 5; 102, 106, 110, 224, 99 | The same | [AES-GCM](sealed-records.md): with a copy in its place, 83 to 90 µs against 164 to 264 |
+| Longest pass, ms: eight cores | 6.0, 2.2, 1.1, 2.2, 1.8 | 1.3, 0.7, 3.4, 0.7, 14.4 | 1 | These include suspensions. With all of a slice's subtracted, one run after the changes exceeds 1 ms |
+| Six cores | 6.4, 0.9, 1.5, 3.8, 0.8 | 0.7, 0.6, 0.5, 0.9, 2.9 | 1 | |
+| `--submit any` | 15, 18, 27, 34, 39 | 1.9, 3.6, 1.6, 2.2, 1.8 | 1 | The load's start has 6,300 to 8,000 page faults |
+| `key-value` at 1.5 times the capacity of six cores: share of that capacity's bytes | 0.66, 0.71, 0.51, 0.47, 0.60 | 0.75, 0.73, 0.98, 0.62, 0.77 | 0.9 | [Short messages take the core](backlog-capacity.md). In messages, an earlier series had 1.0 to 1.26 |
+| Its longest pass, ms | 108, 89, 9, 14, 61 | 4.9, 14.5, 3.4, 9.1, 4.4 | 1 | |
+| Its refusals, thousands | 2,483; 3,107; 1,074; 1,469; 3,888 | 224; 362; 221; 1,505; 253 | The excess | The host's own sends run 1.3 to 3.4 s late instead |
+| tokio on 16 cores: utilization | 0.45, 0.69, 0.79, 0.39, 0.83 | 0.83, 0.82, 0.61, 0.64, 0.84 | Holds at 150 µs; no run holds | [8 µs of a worker](endpoint-shards.md) per call and request. 20 Gb/s holds in all five |
+| `--stall-ms 100` | Held 3 of 3, on another machine | Held 5 | No refusal | |
+
+That capacity is taken as 80% of 18 Gb/s, at which three runs delivered their messages' full rate but refused 2,300 to 25,000 sends.
+The ranges overlap in every row of latency or utilization, so only the passes of `--submit any` show a gain beyond doubt.
+
+The machines differ by as much as the commits. These are three runs each, on three other machines:
+
+| Short p99, µs | 40dbeae6 | 3aa94a45, with five changes of the shards | b2594894 |
+|---|---|---|---|
+| Eight cores | 721, 92, 112 | | |
+| Six cores | 160, 180, and one that refused 197,993 | 135, 90, and one that refused 5,236 | 128, 91, 90 |
+| `--submit any` | 1,540, and two that refused 236,344 and 2,331,907 | 137, 276, 182 | 129, 196, 153 |
+| `--tls` | 254, 253, 248 | | 150, 215, and one that refused 16,213 |
+| tokio: utilization | 0.28, 0.23, 0.36 | 0.76, 0.74, 0.72 | 0.55, 0.54, 0.64, under `perf` |
+
+Each change's gain by itself is with its decision: [backlogs](backlog-capacity.md), [hand-offs](handoff-rings.md), [shards](endpoint-shards.md), [sealing](sealed-records.md), [stalls](stalls.md),
+[sparse pairs](sparse-pairs.md) and [a dominant peer](dominant-peer.md). The run on 500 machines was not repeated, because sparse pairs still miss their targets on one.
+
 ## On 500 machines
 
 One machine cannot show whether separate kernels connect from cold and carry `lanmark`, up to which rate, and why the last of them are last. **800 machines were refused, and 500
