@@ -35,15 +35,15 @@ The [known issues](../README.md#known-issues) list the open bugs with their test
 | Data path | 3,700 instructions per call against 2,500: [one descriptor per record](steady-state.md#what-stands-in-the-way), sealing at submission, cheaper grants. The four parts own their fields, but most methods are `Engine`'s, and the control plane runs on each engine. `has_separate_link`. The emulator is 2–10 µs late | [fast-path.md](fast-path.md) |
 | Engines at full rate | The 2 µs step of the link's shared state, measured alone on the rig. A balancer that relieves an engine within its ring's capacity when a load starts. `key-value`, `--submit any` and four cores, which need less work per message | [shared-link-state.md](shared-link-state.md), [saturated-engine.md](saturated-engine.md#a-faster-balancer-at-the-start) |
 | Connections | A handshake's system calls and signatures off busy engines, and dials admitted by completions. A new pair's call in 12 packets instead of 13. `ControlPlane` with methods of its own. A rig mode in which a loaded host restarts or gains its peers. A short process that lives 20 ms instead of 200 | [handshake.md](handshake.md), [process-lifetime.md](process-lifetime.md) |
-| Overload | An overloaded engine with 199 peers drops up to 475 packets at its receive queue, and 16,800 at 2.4 times its capacity, against a target of none (`overload`) | [admission.md](admission.md#marks-must-wait-for-a-lasting-overload) |
+| Overload | An overloaded engine with 199 peers drops 2,800 packets at its receive queue at 2.4 times its capacity, against a target of none (`overload`) | [admission.md](admission.md#marks-must-wait-for-a-lasting-overload) |
 | Overload | With 200 senders of 64 KiB, the p99 a second after an overload is up to a sixth above its target (`deadlines`) | [admission.md](admission.md), [overload.md](overload.md) |
-| Latency at scale | 25 µs; a dominant peer's first millisecond; a flush on 800 hosts; three cores, interrupt moderation and 100 Gb/s do not keep up; costs validated against `bench`; new workloads; fewer mechanisms | [steady-state-latency.md](steady-state-latency.md) |
-| Client | The rig's full rate through tokio, of which [four workers carry half](endpoint-shards.md). CPU at 1,000 calls/s, with few busy peers and beside long messages. One dequeue for both back ends. The daemon's rates and shared schedule | [direct-endpoint.md](direct-endpoint.md) |
+| Latency at scale | 25 µs; a dominant peer with TLS; a flush on 800 hosts; three cores, interrupt moderation and 100 Gb/s do not keep up; costs validated against `bench`; new workloads; fewer mechanisms | [steady-state-latency.md](steady-state-latency.md) |
+| Client | The rig's full rate through tokio, of which [eight workers carry 80%](endpoint-shards.md). CPU at 1,000 calls/s, with few busy peers and beside long messages. One dequeue for both back ends. The daemon's rates and shared schedule | [direct-endpoint.md](direct-endpoint.md) |
 | Deployment | The packet device opens before readiness only with `--address`. `tcp_only` accepts framing settings | [deployment.md](deployment.md) |
 | Loss recovery | Behind a firewall that queues out-of-order segments, 0.1% loss at 500,000 messages/s can still get a few sends refused (simulated) | [The cause](bugs/queueing-firewall-refuses-short-messages.md) |
 | gRPC | Twice HTTP/2's Flight rate, four times its unary calls, and proxies that add 200 µs. Long windows for a stream whose only short messages are its acknowledgments | [grpc-streams.md](grpc-streams.md#a-fourth-pass-traces-and-options-that-were-not-kept) |
 | Thousands of peers | `tframe rate --peers 10000` is far slower than in f4fef28, also without flow pings, and calls can time out. With 5,000 peers, the first burst of pings can fill a run of 1 s | [The first cause](bugs/flow-pings-saturate-busy-host.md) |
-| Not measured | A physical NIC; 1,000 machines. On the present code: several machines, `demo`, `bench --hosts`, the service benchmark's overloads, and eRPC | [earlier-figures.md](earlier-figures.md) |
+| Not measured | A physical NIC; 1,000 machines. On the present code: several machines, `demo` without stalls, `bench --hosts`, the service benchmark's overloads, and eRPC | [earlier-figures.md](earlier-figures.md) |
 
 ## Changes that are in history and not applied
 
