@@ -174,6 +174,14 @@ The machines differ by as much as the commits. These are three runs each, on thr
 | `--tls` | 254, 253, 248 | | 150, 215, and one that refused 16,213 |
 | tokio: utilization | 0.28, 0.23, 0.36 | 0.76, 0.74, 0.72 | 0.55, 0.54, 0.64, under `perf` |
 
+| 800 hosts, simulated, six cores each, f55bc00a | One run of the first command above, with `--engines 6` |
+|---|---|
+| Messages | 560,608,712; none refused or failed |
+| **Short p99; its limit** | **29.3 µs; 12.0**, against 29.4 to 30.6 before. The p50 is 17.3 |
+| Short p99 of half of the hosts; 90%; the last | 29.1; 30.3; 34.6 µs |
+| Traffic: half; 90%; the last | 353.2; 356.4; 365.2 ms, against a limit of 351.4. The long tail is 9 ms |
+| Computing | 3.37 of 6 cores; the busiest core 71%. The waits by stage were not traced again |
+
 Each change's gain by itself is with its decision: [backlogs](backlog-capacity.md), [hand-offs](handoff-rings.md), [shards](endpoint-shards.md), [sealing](sealed-records.md), [stalls](stalls.md),
 [sparse pairs](sparse-pairs.md) and [a dominant peer](dominant-peer.md). The run on 500 machines was not repeated, because sparse pairs still miss their targets on one.
 
